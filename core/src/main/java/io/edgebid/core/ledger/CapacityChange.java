@@ -1,0 +1,26 @@
+package io.edgebid.core.ledger;
+
+import io.edgebid.core.model.Resources;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to a site's held or committed capacity.
+ *
+ * @param index counts the site's changes from 1, identically on every replica and across restarts
+ * @param machine null for forwarding uplink
+ */
+public record CapacityChange(
+        long index,
+        Kind kind,
+        long reservationId,
+        String origin,
+        String taskId,
+        @Nullable Integer machine,
+        Resources resources) {
+    /** {@code COMMIT} replaces the hold of the same reservation, if there is one. */
+    public enum Kind {
+        HOLD,
+        COMMIT,
+        RELEASE
+    }
+}

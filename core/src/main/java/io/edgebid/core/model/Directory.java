@@ -1,0 +1,36 @@
+package io.edgebid.core.model;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The static list of a city's sites. It says nothing about load or round trips. */
+public final class Directory {
+    private final Map<String, Site> sitesById = new LinkedHashMap<>();
+
+    public Directory(List<Site> sites) {
+        for (Site site : sites) {
+            if (sitesById.put(site.id(), site) != null) {
+                throw new IllegalArgumentException("duplicate site id " + site.id());
+            }
+        }
+    }
+
+    public boolean containsSite(String siteId) {
+        return sitesById.containsKey(siteId);
+    }
+
+    public Site getSite(String siteId) {
+        Site site = sitesById.get(siteId);
+        if (site == null) {
+            throw new IllegalArgumentException("unknown site " + siteId);
+        }
+        return site;
+    }
+
+    public Collection<Site> getSites() {
+        return Collections.unmodifiableCollection(sitesById.values());
+    }
+}

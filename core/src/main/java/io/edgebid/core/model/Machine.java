@@ -1,0 +1,8 @@
+package io.edgebid.core.model;
+
+/**
+ * The declared capacity of one machine.
+ *
+ * @param node the {@link NodeId#index} of the process that runs its tasks
+ */
+public record Machine(int node, int acceleratorSlots, int memoryMib) {}

@@ -1,0 +1,37 @@
+package io.edgebid.core.model;
+
+import java.util.List;
+
+/**
+ * The declared shape of one site.
+ *
+ * @param district empty if not declared
+ * @param machines by machine index
+ */
+public record Site(String id, String district, long uplinkMbps, List<Machine> machines) {
+    public static final int VOTER_COUNT = 3;
+
+    public Site {
+        machines = List.copyOf(machines);
+    }
+
+    /** Returns the index of each process, in ascending order. */
+    public List<Integer> listNodes() {
+        return machines.stream().map(Machine::node).distinct().sorted().toList();
+    }
+
+    /** Returns the nodes that form the site's first Raft group. */
+    public List<Integer> listInitialVoters() {
+        return listNodes().stream().limit(VOTER_COUNT).toList();
+    }
+
+    public Resources sumCapacity() {
+        long slots = 0;
+        long memoryMib = 0;
+        for (Machine machine : machines) {
+            slots += machine.acceleratorSlots();
+            memoryMib += machine.memoryMib();
+        }
+        return new Resources(slots, memoryMib, uplinkMbps);
+    }
+}

@@ -1,0 +1,14 @@
+package io.edgebid.core.worker;
+
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.StopReason;
+
+/** Observes a worker. Each {@code nowNanos} is the clock reading that the worker checked its leases against. */
+public interface ExecutionListener {
+    default void onExecutionStarted(Assignment assignment, long nowNanos) {}
+
+    /** Every execution that has started and not stopped did work. */
+    default void onStep(long nowNanos) {}
+
+    default void onExecutionStopped(Assignment assignment, StopReason reason, long nowNanos) {}
+}

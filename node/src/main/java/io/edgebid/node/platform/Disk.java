@@ -1,0 +1,39 @@
+package io.edgebid.node.platform;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The files of one node's data directory. Calls block. After a power loss, only what {@link File#sync} and
+ * {@link #syncDirectory} covered is certain to remain.
+ */
+public interface Disk {
+    List<String> listFiles() throws IOException;
+
+    /** Opens the file, creating it empty if it does not exist. */
+    File openFile(String name) throws IOException;
+
+    /** Renames atomically, replacing {@code targetName}. An open file stays usable. */
+    void renameFile(String sourceName, String targetName) throws IOException;
+
+    void deleteFile(String name) throws IOException;
+
+    /** Makes earlier creations, renames and deletions durable. */
+    void syncDirectory() throws IOException;
+
+    /** An open file. */
+    interface File extends AutoCloseable {
+        byte[] readAll() throws IOException;
+
+        /** Writes all of {@code data}, extending the file if needed. {@code offset} is at most the file's size. */
+        void write(long offset, byte[] data) throws IOException;
+
+        void truncate(long size) throws IOException;
+
+        /** Makes the content and size durable. */
+        void sync() throws IOException;
+
+        @Override
+        void close() throws IOException;
+    }
+}

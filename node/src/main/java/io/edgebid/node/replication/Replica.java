@@ -1,0 +1,32 @@
+package io.edgebid.node.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+
+/** The state machine behind a {@link ReplicatedLog}. An exception from any method stops the node. */
+public interface Replica {
+    /**
+     * Applies a committed entry.
+     *
+     * @param appendedNanos when the leader appended it, on this node's clock; empty if recovered from a disk
+     */
+    void applyEntry(ByteString entry, OptionalLong appendedNanos);
+
+    /**
+     * Applies the first entry of a leader's term.
+     *
+     * @param groupEpoch stored in that entry: 0 for the site's first group, higher after each recovery without a quorum
+     */
+    void applyNewTerm(long groupEpoch);
+
+    ByteString takeSnapshot();
+
+    /** Replaces the whole state. An empty {@code snapshot} is the initial state. */
+    void installSnapshot(ByteString snapshot);
+
+    /** This node leads, and has applied every entry up to and including its own new-term entry. Once per term. */
+    void onLeadershipGained();
+
+    /** No callback of an earlier append or confirmation runs after this. */
+    void onLeadershipLost();
+}

@@ -1,0 +1,46 @@
+package io.edgebid.node.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One node's part in its site's replicated log, as a voter, a learner or a standby that can become one. Every call
+ * and callback runs on the node's event loop, and no callback runs inside a call.
+ */
+public interface ReplicatedLog {
+    /** The most appends and leadership confirmations that may be incomplete at once. */
+    int MAX_IN_FLIGHT_COUNT = 16;
+
+    void start();
+
+    /** Handles the {@code replication} body of a frame from {@code node} of the same site. */
+    void receive(int node, ByteString message);
+
+    /**
+     * Appends an entry while leading. {@code onCommitted} runs once the entry is durable on a quorum and applied here.
+     * If an append fails, no later append of the same leadership commits, and {@link Replica#onLeadershipLost} follows.
+     */
+    void append(ByteString entry, Runnable onCommitted);
+
+    /** Runs {@code onConfirmed} once a quorum has shown, after this call, that this node still leads. */
+    void confirmLeadership(Runnable onConfirmed);
+
+    /** Returns the voters' node indexes as far as this node knows, in ascending order. */
+    List<Integer> getVoters();
+
+    /** Returns whether this process lifetime is a voting member. */
+    boolean isVoter();
+
+    /**
+     * Starts a new group from the newest log among the reachable nodes, on an operator's order, although a voter is
+     * missing. Refuses if the site has a quorum.
+     */
+    void forceRecovery(Consumer<RecoveryResult> onResult);
+
+    /** Hands over leadership if this node has it, closes the log, then runs {@code onStopped}. */
+    void stop(Runnable onStopped);
+
+    /** What {@link #forceRecovery} did, with a sentence for the operator. */
+    record RecoveryResult(boolean recovered, String detail) {}
+}

@@ -1,0 +1,8 @@
+package io.edgebid.node.runtime;
+
+/**
+ * What a node knows about itself without asking another.
+ *
+ * @param ready it holds a worker lease from a leader that can negotiate
+ */
+public record NodeStatus(boolean ready, boolean leader, boolean voter) {}
