@@ -109,6 +109,7 @@
           <version>3.10.3</version>
           <configuration>
             <protocVersion>${protobuf.version}</protocVersion>
+            <failOnMissingSources>false</failOnMissingSources>
           </configuration>
           <executions>
             <execution>
