@@ -1,0 +1,121 @@
+package io.edgebid.node.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.edgebid.node.platform.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A {@link Disk} on one directory of the file system. */
+public final class FileDisk implements Disk {
+    /** The JDK caches a direct buffer as large as the largest transfer, so transfers are split. */
+    private static final int MAX_TRANSFER_BYTES = 256 * 1024;
+
+    private final Path directory;
+
+    /** Creates {@code directory} and its parents durably if they do not exist. */
+    public FileDisk(Path directory) throws IOException {
+        this.directory = directory.toAbsolutePath();
+        createDirectory(this.directory);
+    }
+
+    private static void createDirectory(Path path) throws IOException {
+        Path parent = path.getParent();
+        if (parent == null) {
+            return;
+        }
+        if (!Files.isDirectory(path)) {
+            createDirectory(parent);
+            Files.createDirectories(path);
+            forceDirectory(parent);
+        }
+    }
+
+    private static void forceDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public File openFile(String name) throws IOException {
+        return new ChannelFile(FileChannel.open(directory.resolve(name), CREATE, READ, WRITE));
+    }
+
+    @Override
+    public void renameFile(String sourceName, String targetName) throws IOException {
+        Files.move(directory.resolve(sourceName), directory.resolve(targetName), ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.deleteIfExists(directory.resolve(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        forceDirectory(directory);
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
+    private record ChannelFile(FileChannel channel) implements File {
+        @Override
+        public byte[] readAll() throws IOException {
+            byte[] data = new byte[Math.toIntExact(channel.size())];
+            for (int offset = 0; offset < data.length; ) {
+                int byteCount = channel.read(sliceBuffer(data, offset), offset);
+                if (byteCount < 0) {
+                    throw new EOFException("file of " + data.length + " bytes ended at offset " + offset);
+                }
+                offset += byteCount;
+            }
+            return data;
+        }
+
+        @Override
+        public void write(long offset, byte[] data) throws IOException {
+            for (int writtenCount = 0; writtenCount < data.length; ) {
+                writtenCount += channel.write(sliceBuffer(data, writtenCount), offset + writtenCount);
+            }
+        }
+
+        private static ByteBuffer sliceBuffer(byte[] data, int offset) {
+            return ByteBuffer.wrap(data, offset, Math.min(data.length - offset, MAX_TRANSFER_BYTES));
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}
