@@ -1,0 +1,12 @@
+package io.edgebid.api;
+
+/** The names of the API's own HTTP headers. */
+public final class ApiHeaders {
+    public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+    /** Request: milliseconds since the first attempt, so that a retry keeps the original deadline. */
+    public static final String REQUEST_AGE_MS = "Edgebid-Request-Age-Ms";
+    /** Response: whether the responding node leads its site. */
+    public static final String LEADER = "Edgebid-Leader";
+
+    private ApiHeaders() {}
+}

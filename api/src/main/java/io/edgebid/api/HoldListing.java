@@ -1,0 +1,22 @@
+package io.edgebid.api;
+
+import java.util.List;
+
+/** The live holds of one site. */
+public record HoldListing(List<Hold> holds) {
+    /**
+     * Capacity reserved for a bid.
+     *
+     * @param id a string because it has 64 bits, which a JSON number may not preserve
+     */
+    public record Hold(
+            String id,
+            String origin,
+            String task,
+            int machine,
+            int acceleratorSlots,
+            int memoryMib,
+            int uplinkMbps,
+            boolean awarded,
+            long expiresInMs) {}
+}

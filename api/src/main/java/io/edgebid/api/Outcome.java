@@ -1,0 +1,9 @@
+package io.edgebid.api;
+
+/** The result of a submission or an offload. */
+public enum Outcome {
+    PLACED,
+    REFUSED,
+    /** The request may or may not have taken effect. A retry with the same idempotency key finds out. */
+    UNKNOWN
+}

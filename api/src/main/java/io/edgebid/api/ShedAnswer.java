@@ -1,0 +1,6 @@
+package io.edgebid.api;
+
+import java.util.List;
+
+/** One answer per task that the site chose: fewer than requested if it has too few movable tasks. */
+public record ShedAnswer(List<PlacementAnswer> results) {}

@@ -1,0 +1,27 @@
+package io.edgebid.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task as its origin records it. {@code site} and {@code machine} are null while it is assigned to no site.
+ *
+ * @param ready its model has loaded
+ */
+@JsonInclude(JsonInclude.Include.ALWAYS)
+public record TaskStatus(
+        String id,
+        TaskState state,
+        @Nullable String site,
+        @Nullable Integer machine,
+        long fencingToken,
+        boolean ready,
+        TaskKind kind,
+        String model,
+        int acceleratorSlots,
+        int memoryMib,
+        int uplinkMbps,
+        double latencyLimitMs,
+        double durationS,
+        int priority,
+        int forwardingMbps) {}

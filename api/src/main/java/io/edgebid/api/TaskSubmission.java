@@ -1,0 +1,63 @@
+package io.edgebid.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/tasks}. The constructor throws {@link IllegalArgumentException} for an invalid field.
+ *
+ * @param durationS running time, carried across moves
+ * @param priority higher first
+ * @param forwardingMbps uplink that the origin commits while the task runs elsewhere
+ * @param machine run on this machine of the origin, or refuse
+ */
+public record TaskSubmission(
+        String id,
+        TaskKind kind,
+        String model,
+        int acceleratorSlots,
+        int memoryMib,
+        int uplinkMbps,
+        double latencyLimitMs,
+        double durationS,
+        @Nullable Integer priority,
+        @Nullable Integer forwardingMbps,
+        @Nullable Integer machine) {
+    public static final int DEFAULT_PRIORITY = 5;
+
+    public TaskSubmission {
+        ApiLimits.checkName("id", id);
+        if (kind == null) {
+            throw new IllegalArgumentException("kind is required");
+        }
+        ApiLimits.checkName("model", model);
+        ApiLimits.checkRange("accelerator_slots", acceleratorSlots, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+        ApiLimits.checkRange("memory_mib", memoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+        ApiLimits.checkRange("uplink_mbps", uplinkMbps, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+        ApiLimits.checkPositive("latency_limit_ms", latencyLimitMs, ApiLimits.MAX_LATENCY_LIMIT_MS);
+        ApiLimits.checkPositive("duration_s", durationS, ApiLimits.MAX_DURATION_S);
+        if (priority != null) {
+            ApiLimits.checkRange("priority", priority, 0, ApiLimits.MAX_PRIORITY);
+        }
+        if (forwardingMbps != null) {
+            ApiLimits.checkRange("forwarding_mbps", forwardingMbps, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+        }
+        if (machine != null) {
+            ApiLimits.checkRange("machine", machine, 0, Integer.MAX_VALUE);
+        }
+    }
+
+    public TaskSubmission withMachine(int machineIndex) {
+        return new TaskSubmission(
+                id,
+                kind,
+                model,
+                acceleratorSlots,
+                memoryMib,
+                uplinkMbps,
+                latencyLimitMs,
+                durationS,
+                priority,
+                forwardingMbps,
+                machineIndex);
+    }
+}

@@ -1,0 +1,48 @@
+# shellcheck shell=bash
+# Locates the JDK and Maven. Sourced by bin/edgebid, bin/test and .ci/run.
+
+readonly JDK_VERSION=25
+# Where .ci/run installs a JDK.
+readonly CACHED_JDK_PREFIX="${XDG_CACHE_HOME:-${HOME:-}/.cache}/edgebid/jdk"
+
+exit_with_error() {
+  printf 'edgebid: %s\n' "$1" >&2
+  exit 1
+}
+
+# Exports JAVA_HOME as the first argument that is a JDK of the required version.
+# Reads the release file, which is much faster than starting each JVM.
+select_jdk() {
+  local directory
+  for directory in "$@"; do
+    if [[ -x $directory/bin/javac ]] && grep -qs "^JAVA_VERSION=\"${JDK_VERSION}[.\"-]" "$directory/release"; then
+      export JAVA_HOME=$directory
+      return 0
+    fi
+  done
+  return 1
+}
+
+find_jdk() {
+  select_jdk "${JAVA_HOME:-}" && return 0
+  local java_path
+  java_path=$(readlink -f "$(command -v java)" 2>/dev/null) || true
+  select_jdk "${java_path%/bin/java}" \
+    /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home ~/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    {/opt/homebrew,/usr/local}/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    ~/.sdkman/candidates/java/* ~/.jdks/* "${CONDA_PREFIX:-}/lib/jvm" "$CACHED_JDK_PREFIX/lib/jvm"
+}
+
+require_jdk() {
+  find_jdk || exit_with_error "found no JDK $JDK_VERSION in JAVA_HOME, on PATH or in the usual directories.
+Set JAVA_HOME to one, or install one with any of:
+  sudo apt install openjdk-$JDK_VERSION-jdk-headless
+  brew install openjdk@$JDK_VERSION
+  micromamba create -y -p $CACHED_JDK_PREFIX -c conda-forge openjdk=$JDK_VERSION"
+}
+
+require_maven() {
+  command -v mvn >/dev/null ||
+    exit_with_error "building needs Maven on PATH: 'sudo apt install maven' or 'brew install maven'"
+}

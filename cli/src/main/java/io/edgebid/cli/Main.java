@@ -1,0 +1,68 @@
+package io.edgebid.cli;
+
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code edgebid}. */
+@Command(
+        name = "edgebid",
+        description = "Places inference tasks across edge sites by negotiation.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.ManifestVersion.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        sortSynopsis = false,
+        usageHelpWidth = 100)
+public final class Main {
+    /** In the order of the help text. */
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            // One class per line.
+            CommandLine.HelpCommand.class);
+
+    private static final String FOOTER = """
+
+            Examples:
+              edgebid demo
+              edgebid cluster up --city city.json --dir runs/city
+              edgebid status --dir runs/city
+
+            Exit codes: 0 success, 1 broken promise or failure, 2 invalid usage or input,
+            3 request refused, 4 outcome unknown.\
+            """;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Registers only the subcommand that {@code arguments} name, if any, since each costs start-up time. */
+    static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        // Set last, so that no subcommand inherits it.
+        commandLine.getCommandSpec().usageMessage().footer(FOOTER);
+        return commandLine
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                // A task id may start with @.
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
+                .setExecutionExceptionHandler(
+                        (exception, command, _) -> ErrorReporter.reportFailure(exception, command));
+    }
+
+    static final class ManifestVersion implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"edgebid " + (version == null ? "(unpackaged)" : version)};
+        }
+    }
+}

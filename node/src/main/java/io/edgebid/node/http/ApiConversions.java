@@ -1,0 +1,192 @@
+package io.edgebid.node.http;
+
+import static io.edgebid.core.proto.TaskKind.TASK_KIND_CAMERA;
+import static io.edgebid.core.proto.TaskKind.TASK_KIND_CHAT;
+
+import io.edgebid.api.HoldListing;
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.Problem;
+import io.edgebid.api.ProblemType;
+import io.edgebid.api.ShedAnswer;
+import io.edgebid.api.SiteStatus;
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskListing;
+import io.edgebid.api.TaskState;
+import io.edgebid.api.TaskStatus;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.HoldList;
+import io.edgebid.core.proto.HoldView;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.RequestError;
+import io.edgebid.core.proto.ResourceView;
+import io.edgebid.core.proto.ShedResult;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskPage;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskView;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** Converts between the API's records and the core's messages. */
+public final class ApiConversions {
+    private static final Map<RefusalReason, String> REFUSAL_CODES = deriveCodes(RefusalReason.class, "REFUSAL_REASON_");
+    private static final Map<DeclineReason, String> DECLINE_CODES = deriveCodes(DeclineReason.class, "DECLINE_REASON_");
+
+    private ApiConversions() {}
+
+    public static SubmitTask toSubmitTask(TaskSubmission task) {
+        SubmitTask.Builder submit = SubmitTask.newBuilder()
+                .setSpec(TaskSpec.newBuilder()
+                        .setId(task.id())
+                        .setKind(task.kind() == TaskKind.CHAT ? TASK_KIND_CHAT : TASK_KIND_CAMERA)
+                        .setModel(task.model())
+                        .setAcceleratorSlots(task.acceleratorSlots())
+                        .setMemoryMib(task.memoryMib())
+                        .setUplinkMbps(task.uplinkMbps())
+                        .setLatencyLimitMs(task.latencyLimitMs())
+                        .setDurationMs(Math.max(1, Math.round(task.durationS() * 1000)))
+                        .setPriority(Objects.requireNonNullElse(task.priority(), TaskSubmission.DEFAULT_PRIORITY))
+                        .setForwardingMbps(Objects.requireNonNullElse(task.forwardingMbps(), 0)));
+        if (task.machine() != null) {
+            submit.setMachine(task.machine());
+        }
+        return submit.build();
+    }
+
+    public static PlacementAnswer toPlacementAnswer(Answer answer) {
+        return switch (answer.getOutcome()) {
+            case OUTCOME_PLACED ->
+                PlacementAnswer.createPlaced(
+                        answer.getTaskId(),
+                        answer.getStarted(),
+                        answer.getSite(),
+                        answer.getMachine(),
+                        answer.getFencingToken(),
+                        answer.getRttMs(),
+                        answer.getRoundCount());
+            case OUTCOME_REFUSED ->
+                PlacementAnswer.createRefused(
+                        answer.getTaskId(),
+                        answer.getRoundCount(),
+                        Objects.requireNonNull(REFUSAL_CODES.get(answer.getReason())),
+                        toCandidates(answer.getCandidatesList()));
+            case OUTCOME_UNKNOWN, UNRECOGNIZED ->
+                PlacementAnswer.createUnknown(answer.getTaskId(), "no leader answered before the deadline");
+        };
+    }
+
+    public static ShedAnswer toShedAnswer(ShedResult result) {
+        List<PlacementAnswer> answers = new ArrayList<>(result.getResultsCount());
+        for (Answer answer : result.getResultsList()) {
+            answers.add(toPlacementAnswer(answer));
+        }
+        return new ShedAnswer(answers);
+    }
+
+    public static TaskStatus toTaskStatus(TaskView task) {
+        TaskSpec spec = task.getSpec();
+        TaskState state = switch (task.getState()) {
+            case TASK_STATE_PENDING, UNRECOGNIZED -> TaskState.PENDING;
+            case TASK_STATE_RUNNING -> TaskState.RUNNING;
+            case TASK_STATE_COMPLETED -> TaskState.COMPLETED;
+            case TASK_STATE_CANCELLED -> TaskState.CANCELLED;
+        };
+        boolean assigned = !task.getSite().isEmpty();
+        return new TaskStatus(
+                spec.getId(),
+                state,
+                assigned ? task.getSite() : null,
+                assigned ? task.getMachine() : null,
+                task.getFencingToken(),
+                task.getReady(),
+                spec.getKind() == TASK_KIND_CHAT ? TaskKind.CHAT : TaskKind.CAMERA,
+                spec.getModel(),
+                spec.getAcceleratorSlots(),
+                spec.getMemoryMib(),
+                spec.getUplinkMbps(),
+                spec.getLatencyLimitMs(),
+                spec.getDurationMs() / 1000.0,
+                spec.getPriority(),
+                spec.getForwardingMbps());
+    }
+
+    public static TaskListing toTaskListing(TaskPage page) {
+        List<TaskStatus> tasks =
+                page.getTasksList().stream().map(ApiConversions::toTaskStatus).toList();
+        return new TaskListing(tasks, page.getTruncated() ? tasks.getLast().id() : null);
+    }
+
+    public static SiteStatus toSiteStatus(SiteView site) {
+        return new SiteStatus(
+                site.getId(),
+                site.getLeader(),
+                toAmounts(site.getCapacity()),
+                toAmounts(site.getCommitted()),
+                toAmounts(site.getHeld()),
+                List.copyOf(site.getVotersList()),
+                site.getMachineCount(),
+                site.getAvailableMachineCount(),
+                site.getPendingTaskCount(),
+                site.getShedding());
+    }
+
+    public static HoldListing toHoldListing(HoldList holds) {
+        return new HoldListing(
+                holds.getHoldsList().stream().map(ApiConversions::toHold).toList());
+    }
+
+    public static Problem toProblem(RequestError error) {
+        ProblemType type = switch (error.getCode()) {
+            case ERROR_CODE_UNAVAILABLE -> ProblemType.UNAVAILABLE;
+            case ERROR_CODE_INVALID_REQUEST -> ProblemType.INVALID_REQUEST;
+            case ERROR_CODE_TASK_NOT_FOUND -> ProblemType.TASK_NOT_FOUND;
+            case ERROR_CODE_TASK_EXISTS -> ProblemType.TASK_EXISTS;
+            case ERROR_CODE_IDEMPOTENCY_KEY_REUSED -> ProblemType.IDEMPOTENCY_KEY_REUSED;
+            case UNRECOGNIZED -> ProblemType.INTERNAL_ERROR;
+        };
+        return type.createProblem(error.getDetail());
+    }
+
+    private static List<PlacementAnswer.Candidate> toCandidates(List<CandidateView> views) {
+        List<PlacementAnswer.Candidate> candidates = new ArrayList<>(views.size());
+        for (CandidateView view : views) {
+            String reason = Objects.requireNonNull(DECLINE_CODES.get(view.getReason()));
+            candidates.add(new PlacementAnswer.Candidate(view.getSite(), reason, view.getRttMs()));
+        }
+        return candidates;
+    }
+
+    private static SiteStatus.Amounts toAmounts(ResourceView view) {
+        return new SiteStatus.Amounts(view.getAcceleratorSlots(), view.getMemoryMib(), view.getUplinkMbps());
+    }
+
+    private static HoldListing.Hold toHold(HoldView hold) {
+        TaskSpec spec = hold.getSpec();
+        return new HoldListing.Hold(
+                Long.toString(hold.getId()),
+                hold.getOrigin(),
+                spec.getId(),
+                hold.getMachine(),
+                spec.getAcceleratorSlots(),
+                spec.getMemoryMib(),
+                spec.getUplinkMbps(),
+                hold.getAwarded(),
+                hold.getExpiresInMs());
+    }
+
+    private static <E extends Enum<E>> Map<E, String> deriveCodes(Class<E> type, String prefix) {
+        Map<E, String> codes = new EnumMap<>(type);
+        for (E constant : type.getEnumConstants()) {
+            codes.put(constant, constant.name().replace(prefix, "").toLowerCase(Locale.ROOT));
+        }
+        return codes;
+    }
+}
