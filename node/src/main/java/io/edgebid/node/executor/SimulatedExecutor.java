@@ -1,0 +1,98 @@
+package io.edgebid.node.executor;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.worker.TaskExecutor;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Simulates inference by computing, from a {@link WorkProfile}, how many results are due. Tasks on one machine share
+ * a model for as long as any of them runs. A checkpoint is a version byte and the 64-bit count of results.
+ */
+public final class SimulatedExecutor implements TaskExecutor {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedExecutor.class);
+    private static final byte CHECKPOINT_VERSION = 1;
+    private static final int CHECKPOINT_BYTES = 1 + Long.BYTES;
+
+    private final Map<ModelKey, ResidentModel> residentModels = new HashMap<>();
+
+    @Override
+    public Execution start(Assignment assignment, long nowNanos) {
+        return new SimulatedExecution(assignment, nowNanos);
+    }
+
+    private static long readResultCount(Assignment assignment) {
+        ByteString state = assignment.getCheckpoint().getState();
+        if (state.size() == CHECKPOINT_BYTES && state.byteAt(0) == CHECKPOINT_VERSION) {
+            return ByteBuffer.wrap(state.toByteArray()).getLong(1);
+        }
+        if (!state.isEmpty()) {
+            // Results can be recomputed, whereas an exception would stop every machine that gets this task.
+            LOG.warn(
+                    "Execution {} starts from the beginning: its checkpoint has version {} and {} bytes, expected {} and {}",
+                    assignment.getExecutionId(),
+                    state.byteAt(0),
+                    state.size(),
+                    CHECKPOINT_VERSION,
+                    CHECKPOINT_BYTES);
+        }
+        return 0;
+    }
+
+    private record ModelKey(int machine, String model) {}
+
+    private static final class ResidentModel {
+        final long loadedNanos;
+        int referenceCount;
+
+        ResidentModel(long loadedNanos) {
+            this.loadedNanos = loadedNanos;
+        }
+    }
+
+    private final class SimulatedExecution implements Execution {
+        private final WorkProfile profile;
+        private final ModelKey modelKey;
+        private final ResidentModel model;
+        private final long initialResultCount;
+        private final long workStartNanos;
+        private long advancedNanos;
+
+        SimulatedExecution(Assignment assignment, long nowNanos) {
+            profile = WorkProfile.of(assignment.getSpec());
+            modelKey =
+                    new ModelKey(assignment.getMachine(), assignment.getSpec().getModel());
+            model = residentModels.computeIfAbsent(modelKey, _ -> new ResidentModel(nowNanos + profile.loadNanos()));
+            model.referenceCount++;
+            initialResultCount = readResultCount(assignment);
+            workStartNanos = Math.max(nowNanos, model.loadedNanos) + profile.computeResumeNanos(initialResultCount);
+            advancedNanos = nowNanos;
+        }
+
+        @Override
+        public void advance(long nowNanos) {
+            advancedNanos = nowNanos;
+        }
+
+        @Override
+        public boolean isReady() {
+            return advancedNanos >= model.loadedNanos;
+        }
+
+        @Override
+        public ByteString stop() {
+            if (--model.referenceCount == 0) {
+                residentModels.remove(modelKey);
+            }
+            long workNanos = profile.computeWorkNanos(initialResultCount) + Math.max(0, advancedNanos - workStartNanos);
+            return ByteString.copyFrom(ByteBuffer.allocate(CHECKPOINT_BYTES)
+                    .put(CHECKPOINT_VERSION)
+                    .putLong(profile.countResults(workNanos))
+                    .flip());
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.edgebid.node.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.TaskKind;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.worker.TaskExecutor.Execution;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class SimulatedExecutorTest {
+    private static final long SECOND = 1_000_000_000;
+    private static final long CAMERA_LOAD_NANOS = 2 * SECOND;
+    private static final long CHAT_LOAD_NANOS = 25 * SECOND;
+    private static final TaskSpec CAMERA = createSpec(TaskKind.TASK_KIND_CAMERA, 6_144);
+    private static final TaskSpec CHAT = createSpec(TaskKind.TASK_KIND_CHAT, 24_576);
+
+    private final SimulatedExecutor executor = new SimulatedExecutor();
+
+    @Test
+    void producesNothingUntilTheModelHasLoaded() {
+        Execution execution = startExecution(CAMERA, 0, ByteString.EMPTY, 0);
+        execution.advance(CAMERA_LOAD_NANOS - 1);
+        assertThat(execution.isReady()).isFalse();
+        execution.advance(CAMERA_LOAD_NANOS);
+        assertThat(execution.isReady()).isTrue();
+        assertThat(readResultCount(execution.stop())).isZero();
+    }
+
+    @Test
+    void sharesModelOnOneMachineWhileAnyTaskUsesIt() {
+        Execution first = startExecution(CHAT, 0, ByteString.EMPTY, 0);
+        Execution second = startExecution(CHAT, 0, ByteString.EMPTY, CHAT_LOAD_NANOS);
+        assertThat(second.isReady()).isTrue();
+        assertThat(startExecution(CHAT, 1, ByteString.EMPTY, CHAT_LOAD_NANOS).isReady())
+                .isFalse();
+
+        first.stop();
+        second.stop();
+        assertThat(startExecution(CHAT, 0, ByteString.EMPTY, CHAT_LOAD_NANOS).isReady())
+                .isFalse();
+    }
+
+    @Test
+    void continuesCameraFromItsFrameCount() {
+        ByteString checkpoint = runExecution(CAMERA, ByteString.EMPTY, CAMERA_LOAD_NANOS + 10 * SECOND);
+        assertThat(readResultCount(checkpoint)).isEqualTo(300);
+        assertThat(readResultCount(runExecution(CAMERA, checkpoint, CAMERA_LOAD_NANOS + SECOND)))
+                .isEqualTo(330);
+    }
+
+    @Test
+    void prefillsTranscriptBeforeMovedChatDecodesAgain() {
+        // The prompt takes 170 ms, then each token takes 20 ms.
+        ByteString checkpoint = runExecution(CHAT, ByteString.EMPTY, CHAT_LOAD_NANOS + SECOND);
+        assertThat(readResultCount(checkpoint)).isEqualTo(41);
+
+        // The transcript of 1,061 tokens takes 177 ms.
+        assertThat(runExecution(CHAT, checkpoint, CHAT_LOAD_NANOS + 190_000_000))
+                .isEqualTo(checkpoint);
+        assertThat(readResultCount(runExecution(CHAT, checkpoint, CHAT_LOAD_NANOS + 200_000_000)))
+                .isEqualTo(42);
+    }
+
+    @Test
+    void startsFromTheBeginningOnUnknownCheckpointVersion() {
+        ByteString unknown = ByteString.copyFrom(new byte[] {2, 0, 0, 0, 0, 0, 0, 0, 99});
+        assertThat(readResultCount(runExecution(CAMERA, unknown, CAMERA_LOAD_NANOS + SECOND)))
+                .isEqualTo(30);
+    }
+
+    @Test
+    void preservesCheckpointWhenStoppedAtOnce() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 1_000; trial++) {
+            TaskSpec spec = createSpec(TaskKind.forNumber(random.nextInt(2)), random.nextInt(1 << random.nextInt(31)));
+            ByteString checkpoint =
+                    runExecution(spec, ByteString.EMPTY, random.nextLong(600 * SECOND, SECOND * SECOND));
+            assertThat(readResultCount(checkpoint)).isPositive();
+            assertThat(runExecution(spec, checkpoint, 0)).isEqualTo(checkpoint);
+        }
+    }
+
+    private ByteString runExecution(TaskSpec spec, ByteString state, long durationNanos) {
+        Execution execution = startExecution(spec, 0, state, 0);
+        execution.advance(durationNanos);
+        return execution.stop();
+    }
+
+    private Execution startExecution(TaskSpec spec, int machine, ByteString state, long nowNanos) {
+        Assignment assignment = Assignment.newBuilder()
+                .setSpec(spec)
+                .setMachine(machine)
+                .setCheckpoint(Checkpoint.newBuilder().setState(state))
+                .build();
+        return executor.start(assignment, nowNanos);
+    }
+
+    private static TaskSpec createSpec(TaskKind kind, int memoryMib) {
+        return TaskSpec.newBuilder()
+                .setKind(kind)
+                .setModel("any name")
+                .setMemoryMib(memoryMib)
+                .build();
+    }
+
+    private static long readResultCount(ByteString checkpoint) {
+        return checkpoint.asReadOnlyByteBuffer().getLong(1);
+    }
+}
