@@ -1,0 +1,51 @@
+package io.edgebid.node.config;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file of {@code edgebid node --config}, as written. Relative paths resolve against its directory, and addresses
+ * have the form {@code host:port}.
+ *
+ * @param node the lowest index among the machines that this process runs
+ * @param directoryFile a {@link DirectoryFile}
+ * @param peerListenAddress by default loopback, with the port that the directory gives for this node
+ * @param apiListenAddress by default {@link #DEFAULT_API_LISTEN_ADDRESS}
+ * @param recordDirectory where to write the run record; by default none is written
+ */
+public record NodeConfig(
+        int version,
+        String site,
+        int node,
+        String dataDirectory,
+        String directoryFile,
+        String apiTokenFile,
+        Tls tls,
+        @Nullable String peerListenAddress,
+        @Nullable String apiListenAddress,
+        @Nullable String recordDirectory,
+        @Nullable Emulation emulation,
+        @Nullable PolicyOverrides policy) {
+    public static final int VERSION = 1;
+    public static final String DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7400";
+
+    public NodeConfig {
+        checkVersion(version);
+    }
+
+    static void checkVersion(int version) {
+        if (version != VERSION) {
+            throw new IllegalArgumentException("version must be " + VERSION + " for this release, got " + version);
+        }
+    }
+
+    /** PEM files: the city's certificate authority, and this node's certificate and key. */
+    public record Tls(String authorityFile, String certificateFile, String privateKeyFile) {}
+
+    /**
+     * Turns on link emulation.
+     *
+     * @param directory holds the links and the current faults, shared by the nodes of one host
+     * @param sharedClock every node of the city runs on this host, so delays can count from the send time
+     */
+    public record Emulation(String directory, boolean sharedClock) {}
+}

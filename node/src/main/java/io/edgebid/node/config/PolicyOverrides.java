@@ -1,0 +1,42 @@
+package io.edgebid.node.config;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.ApiLimits;
+import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.negotiation.NegotiationPolicy.Addressing;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of a {@link NegotiationPolicy} to change; null keeps a field. */
+public record PolicyOverrides(
+        @Nullable Addressing addressing,
+        @Nullable Integer burstBidderCount,
+        @Nullable Integer quietBidderCount,
+        @Nullable Double reservePrice,
+        @Nullable Double steering,
+        @Nullable Boolean bidRevision) {
+    private static final int MAX_BIDDER_COUNT = 8;
+    private static final int MAX_STEERING = 100;
+
+    public PolicyOverrides {
+        if (burstBidderCount != null) {
+            ApiLimits.checkRange("burst_bidder_count", burstBidderCount, 1, MAX_BIDDER_COUNT);
+        }
+        if (quietBidderCount != null) {
+            ApiLimits.checkRange("quiet_bidder_count", quietBidderCount, 1, MAX_BIDDER_COUNT);
+        }
+        if (steering != null && !(steering >= 0 && steering <= MAX_STEERING)) {
+            throw new IllegalArgumentException("steering must be from 0 to " + MAX_STEERING + ", got " + steering);
+        }
+    }
+
+    public NegotiationPolicy applyTo(NegotiationPolicy policy) {
+        return new NegotiationPolicy(
+                requireNonNullElse(addressing, policy.addressing()),
+                requireNonNullElse(burstBidderCount, policy.burstBidderCount()),
+                requireNonNullElse(quietBidderCount, policy.quietBidderCount()),
+                requireNonNullElse(reservePrice, policy.reservePrice()),
+                requireNonNullElse(steering, policy.steering()),
+                requireNonNullElse(bidRevision, policy.bidRevision()));
+    }
+}

@@ -1,0 +1,33 @@
+package io.edgebid.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Reads and writes tokens and private keys, in files that only their owner can access. */
+public final class SecretFiles {
+    private static final int MAX_SECRET_BYTES = 16 * 1024;
+
+    private SecretFiles() {}
+
+    /** Replaces {@code file}, which is private from the moment it exists. */
+    public static void writeSecret(Path file, String secret) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, secret);
+    }
+
+    /** Returns the content of {@code file} without a byte order mark or surrounding white space. */
+    public static String readSecret(Path file) throws IOException {
+        String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+        if (!Files.isRegularFile(file) || Files.size(file) > MAX_SECRET_BYTES) {
+            throw new IllegalArgumentException(file + " must be a file of at most " + MAX_SECRET_BYTES + " bytes");
+        }
+        if (!permissions.endsWith("------")) {
+            throw new IllegalArgumentException(
+                    file + " holds a secret, so only its owner may access it (chmod 600), got " + permissions);
+        }
+        return Files.readString(file).replace("\uFEFF", "").strip();
+    }
+}

@@ -1,0 +1,2 @@
+/** The files that configure a node. */
+package io.edgebid.node.config;

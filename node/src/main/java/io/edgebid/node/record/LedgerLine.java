@@ -1,0 +1,23 @@
+package io.edgebid.node.record;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.edgebid.core.ledger.CapacityChange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link CapacityChange}, with the time at which a replica applied it.
+ *
+ * @param id the reservation, as a string because 64 bits do not fit a JSON number
+ * @param machine null for forwarding uplink
+ */
+public record LedgerLine(
+        long timeUs,
+        long logIndex,
+        CapacityChange.Kind event,
+        String id,
+        String task,
+        @Nullable String origin,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Integer machine,
+        long acceleratorSlots,
+        long memoryMib,
+        long uplinkMbps) {}

@@ -1,0 +1,111 @@
+package io.edgebid.node.record;
+
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.StopReason;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.NodeObserver;
+import io.edgebid.node.record.ExecutionLine.Event;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+
+/** Turns the events of one process lifetime into the lines of the run record. */
+public final class RunRecorder implements NodeObserver {
+    /** A killed process loses the message counts of at most this long. */
+    static final long COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final String site;
+    private final EventLoop loop;
+    private final LongUnaryOperator nanosToMicros;
+    private final RecordSink sink;
+    private long negotiationCount;
+    private long backgroundCount;
+    private long lastSentNanos;
+
+    /** {@code nanosToMicros} converts a reading of {@code loop}'s clock to the record's clock. */
+    public RunRecorder(String site, EventLoop loop, LongUnaryOperator nanosToMicros, RecordSink sink) {
+        this.site = site;
+        this.loop = loop;
+        this.nanosToMicros = nanosToMicros;
+        this.sink = sink;
+    }
+
+    @Override
+    public void onExecutionStarted(Assignment assignment, long nowNanos) {
+        sink.writeExecution(new ExecutionLine(
+                nanosToMicros.applyAsLong(nowNanos),
+                Event.START,
+                assignment.getSpec().getId(),
+                assignment.getOrigin(),
+                site,
+                assignment.getMachine(),
+                assignment.getFencingToken(),
+                null));
+    }
+
+    @Override
+    public void onStep(long nowNanos) {
+        sink.writeExecution(
+                new ExecutionLine(nanosToMicros.applyAsLong(nowNanos), Event.STEP, null, null, null, null, null, null));
+    }
+
+    @Override
+    public void onExecutionStopped(Assignment assignment, StopReason reason, long nowNanos) {
+        sink.writeExecution(new ExecutionLine(
+                nanosToMicros.applyAsLong(nowNanos),
+                Event.STOP,
+                assignment.getSpec().getId(),
+                assignment.getOrigin(),
+                null,
+                null,
+                null,
+                convertReason(reason)));
+    }
+
+    @Override
+    public void onCapacityChanged(CapacityChange change, long nowNanos) {
+        sink.writeLedgerChange(new LedgerLine(
+                nanosToMicros.applyAsLong(nowNanos),
+                change.index(),
+                change.kind(),
+                Long.toString(change.reservationId()),
+                change.taskId(),
+                change.origin(),
+                change.machine(),
+                change.resources().acceleratorSlots(),
+                change.resources().memoryMib(),
+                change.resources().uplinkMbps()));
+    }
+
+    @Override
+    public void onEnvelopeSent(boolean background, long nowNanos) {
+        if (negotiationCount + backgroundCount == 0) {
+            loop.schedule(COUNT_INTERVAL_NANOS, this::writeMessageCounts);
+        }
+        if (background) {
+            backgroundCount++;
+        } else {
+            negotiationCount++;
+        }
+        lastSentNanos = nowNanos;
+    }
+
+    private void writeMessageCounts() {
+        sink.writeMessageCounts(
+                new MessageCountLine(nanosToMicros.applyAsLong(lastSentNanos), negotiationCount, backgroundCount));
+        negotiationCount = 0;
+        backgroundCount = 0;
+    }
+
+    private static Reason convertReason(StopReason reason) {
+        return switch (reason) {
+            case STOP_REASON_SUSPENDED -> Reason.SUSPENDED;
+            case STOP_REASON_COMPLETED -> Reason.COMPLETED;
+            case STOP_REASON_CANCELLED -> Reason.CANCELLED;
+            case STOP_REASON_SHUTDOWN -> Reason.SHUTDOWN;
+            case STOP_REASON_LEASE_EXPIRED -> Reason.LEASE_EXPIRED;
+            case UNRECOGNIZED -> throw new IllegalArgumentException("unrecognized stop reason");
+        };
+    }
+}
