@@ -1,0 +1,2 @@
+/** Strict reading and writing of JSON and JSON Lines. */
+package io.edgebid.api.json;
