@@ -1,0 +1,39 @@
+package io.edgebid.lab.cluster;
+
+import io.edgebid.core.model.NodeId;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code cluster.json}: how to reach a city's nodes and how to restart them. */
+public record ClusterManifest(String token, List<Node> nodes) {
+    public static final String FILE_NAME = "cluster.json";
+
+    /** One process. The last three components are null in the manifest of a city that spans several hosts. */
+    public record Node(
+            String site,
+            List<Integer> machines,
+            URI apiUrl,
+            @Nullable Long pid,
+            @Nullable String dataDirectory,
+            @Nullable List<String> command) {
+        public NodeId toNodeId() {
+            return new NodeId(site, machines.getFirst());
+        }
+    }
+
+    public List<String> listSites() {
+        return nodes.stream().map(Node::site).distinct().toList();
+    }
+
+    public List<URI> listApiUrls(String site) {
+        List<URI> urls = nodes.stream()
+                .filter(node -> node.site().equals(site))
+                .map(Node::apiUrl)
+                .toList();
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("the cluster has no site " + site);
+        }
+        return urls;
+    }
+}

@@ -1,0 +1,2 @@
+/** Generates a city's node directories, and starts, signals and stops its processes. */
+package io.edgebid.lab.cluster;

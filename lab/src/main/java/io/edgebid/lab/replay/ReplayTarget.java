@@ -1,0 +1,54 @@
+package io.edgebid.lab.replay;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.node.emulation.LinkFaults;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running city and its clock. Every call, scheduled task and callback runs on one thread. No method blocks, and a
+ * callback may run inside the call that was given it.
+ */
+public interface ReplayTarget {
+    /** Returns the time on the run record's clock. */
+    long getTimeUs();
+
+    /** Runs {@code task} at {@code timeUs}, or as soon as possible if that has passed. */
+    void scheduleAt(long timeUs, Runnable task);
+
+    /** Sends {@code request} as a client would, with failover between the site's nodes. */
+    void sendRequest(String site, SiteRequest request, String idempotencyKey, Consumer<SiteReply> onReply);
+
+    void findRoles(String site, Consumer<Roles> onRoles);
+
+    /** Copies the disks of running {@code nodes} for {@link ProcessFault#RESTART_STALE}. */
+    void saveDisks(List<NodeId> nodes, Runnable onSaved);
+
+    /**
+     * Applies {@code fault} to {@code nodes}, which belong to one site. The replay only kills live nodes (paused or
+     * not), pauses running ones, resumes paused ones and restarts dead ones.
+     */
+    void applyProcessFault(ProcessFault fault, List<NodeId> nodes, Runnable onApplied);
+
+    /** Replaces the link faults in force. */
+    void applyLinkFaults(LinkFaults faults, Runnable onApplied);
+
+    /**
+     * The node indexes of a site's leader and voters.
+     *
+     * @param leader null if no node leads
+     * @param voters may omit nodes that are dead or paused
+     */
+    record Roles(@Nullable Integer leader, List<Integer> voters) {}
+
+    /** A change to the state of a process. */
+    enum ProcessFault {
+        KILL,
+        PAUSE,
+        RESUME,
+        RESTART_INTACT,
+        RESTART_EMPTY,
+        RESTART_STALE
+    }
+}
