@@ -41,7 +41,11 @@ public final class LinkModel {
 
     /** Returns whether a cut or the lack of a path loses every frame from {@code sender} to {@code receiver}. */
     public boolean isDropped(NodeId sender, NodeId receiver) {
-        return faults.isCut(sender, receiver) || findRoute(sender.site(), receiver.site()) == null;
+        return isCut(sender, receiver) || findRoute(sender.site(), receiver.site()) == null;
+    }
+
+    boolean isCut(NodeId sender, NodeId receiver) {
+        return faults.isCut(sender, receiver);
     }
 
     /** Returns a one-way delay, the same in distribution for both directions; 0 within a site or without a route. */

@@ -15,7 +15,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
-import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -45,7 +44,7 @@ public final class CertificateAuthority {
     private static final int SERIAL_NUMBER_BITS = 128;
 
     private final SecureRandom random = new SecureRandom();
-    private final X500Name name = createName("authority " + UUID.randomUUID());
+    private final X500Name name = createName("authority");
     private final KeyPair keys = generateKeys("RSA", 2048);
 
     private CertificateAuthority() {}

@@ -1,0 +1,70 @@
+package io.edgebid.node.emulation;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.node.platform.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/** Applies a {@link LinkModel} to one real node: drops frames at both ends of a cut, and delays them at the receiver. */
+public final class LinkEmulator {
+    /** Per sender; further frames are dropped. */
+    private static final int MAX_DELAYED_FRAME_COUNT = 4096;
+
+    private final NodeId self;
+    private final EventLoop loop;
+    private final EmulationFiles files;
+    private final boolean sharedClock;
+    private final RandomGenerator random = new SplittableRandom();
+    private final Map<NodeId, Deque<DelayedFrame>> delayedFramesBySender = new HashMap<>();
+
+    /** {@code sharedClock} means that all nodes run on this host, where {@link System#nanoTime} is one clock. */
+    public LinkEmulator(NodeId self, EventLoop loop, EmulationFiles files, boolean sharedClock) {
+        this.self = self;
+        this.loop = loop;
+        this.files = files;
+        this.sharedClock = sharedClock;
+    }
+
+    /** The sender checks too: a paused receiver would otherwise find the frames in its socket after the cut ends. */
+    public boolean canSend(NodeId destination) {
+        return !files.getCurrentModel().isDropped(self, destination);
+    }
+
+    /** Returns the time that a frame sent now must carry to {@link #deliverFrame}. */
+    public long readSendTime() {
+        return System.nanoTime();
+    }
+
+    /** Passes {@code frame} to {@code receiver} after the link's delay and after the sender's earlier frames. */
+    public void deliverFrame(NodeId sender, Frame frame, long sentNanos, BiConsumer<NodeId, Frame> receiver) {
+        LinkModel model = files.getCurrentModel();
+        if (model.isCut(sender, self)) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        // Counting from the send time keeps the real transit and wake-up out of the emulated delay.
+        long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : nowNanos;
+        long dueNanos = startNanos + model.drawDelayNanos(self.site(), sender.site(), random);
+        Deque<DelayedFrame> queue = delayedFramesBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+        if (queue.isEmpty() && dueNanos <= nowNanos) {
+            receiver.accept(sender, frame);
+        } else if (queue.size() < MAX_DELAYED_FRAME_COUNT) {
+            if (!queue.isEmpty()) {
+                dueNanos = Math.max(dueNanos, queue.getLast().dueNanos());
+            }
+            queue.add(new DelayedFrame(frame, dueNanos));
+            // Timers with nearly equal deadlines may fire in either order, so each takes the oldest frame.
+            loop.schedule(
+                    dueNanos - nowNanos,
+                    () -> receiver.accept(sender, queue.remove().frame()));
+        }
+    }
+
+    private record DelayedFrame(Frame frame, long dueNanos) {}
+}

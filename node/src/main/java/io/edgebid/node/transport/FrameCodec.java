@@ -1,0 +1,68 @@
+package io.edgebid.node.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.edgebid.core.proto.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.List;
+
+/**
+ * The wire format: a 4-byte body length and an 8-byte send time, both big-endian, then a protobuf {@link Frame}. A
+ * message with an empty body only tests the connection.
+ */
+final class FrameCodec extends ByteToMessageDecoder {
+    static final int MAX_FRAME_BYTES = 4 << 20;
+    static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+
+    private boolean failed;
+
+    /** {@code sentNanos} is meaningful only to link emulation, and 0 without it. */
+    record ReceivedFrame(Frame frame, long sentNanos) {}
+
+    static void writeFrame(ByteBuf output, Frame frame, long sentNanos) {
+        byte[] body = frame.toByteArray();
+        output.writeInt(body.length).writeLong(sentNanos).writeBytes(body);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
+        if (failed) {
+            input.skipBytes(input.readableBytes());
+        }
+        if (input.readableBytes() < HEADER_BYTES) {
+            return;
+        }
+        long length = input.getUnsignedInt(input.readerIndex());
+        if (length > MAX_FRAME_BYTES) {
+            throw rejectInput("a frame must be at most " + MAX_FRAME_BYTES + " bytes, got " + length);
+        }
+        if (input.readableBytes() < HEADER_BYTES + length) {
+            return;
+        }
+        long sentNanos = input.skipBytes(Integer.BYTES).readLong();
+        if (length > 0) {
+            byte[] body = new byte[(int) length];
+            input.readBytes(body);
+            frames.add(new ReceivedFrame(parseFrame(body), sentNanos));
+        }
+    }
+
+    private Frame parseFrame(byte[] body) {
+        try {
+            Frame frame = Frame.parseFrom(body);
+            if (frame.getBodyCase() == Frame.BodyCase.BODY_NOT_SET) {
+                throw rejectInput("malformed frame: it has no known body");
+            }
+            return frame;
+        } catch (InvalidProtocolBufferException e) {
+            throw rejectInput("malformed frame: " + e.getMessage());
+        }
+    }
+
+    private CorruptedFrameException rejectInput(String message) {
+        failed = true;
+        return new CorruptedFrameException(message);
+    }
+}

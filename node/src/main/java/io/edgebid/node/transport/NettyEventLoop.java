@@ -1,0 +1,120 @@
+package io.edgebid.node.transport;
+
+import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.node.platform.EventLoop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The one thread that runs a node's logic and all of its sockets. It uses epoll where available, with nanosecond
+ * timers, and NIO otherwise, which rounds timers up to milliseconds.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    private static final int LISTEN_BACKLOG = 4096;
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+    private final boolean usesEpoll = Epoll.isAvailable();
+    private final long startNanos = System.nanoTime();
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final io.netty.channel.EventLoop executor = new MultiThreadIoEventLoopGroup(
+                    1,
+                    new DefaultThreadFactory("event-loop"),
+                    usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+            .next();
+
+    /** {@code fatalErrorHandler} gets whatever a task throws, since the node's state is then unknown. */
+    public NettyEventLoop(Consumer<Throwable> fatalErrorHandler) {
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime() - startNanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        executor.execute(() -> runTask(task));
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        var _ = executor.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Binds {@code address}. The listener accepts nothing until its {@code autoRead} option is turned on. */
+    public Channel bindListener(InetSocketAddress address, Consumer<Channel> onAccepted) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(executor)
+                .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.AUTO_READ, false)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        onAccepted.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new InvalidInputException(
+                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        return binding.channel();
+    }
+
+    /** Closes every socket and ends the thread. Must be called from another thread. */
+    @Override
+    public void close() {
+        executor.parent()
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    Bootstrap createBootstrap() {
+        return new Bootstrap()
+                .group(executor)
+                .channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true);
+    }
+
+    boolean isClosed() {
+        return executor.isShuttingDown();
+    }
+
+    void reportFatalError(Throwable error) {
+        fatalErrorHandler.accept(error);
+    }
+
+    /** Runs {@code task} now. Netty itself would only log an exception from it. */
+    void runTask(Runnable task) {
+        try {
+            if (!isClosed()) {
+                task.run();
+            }
+        } catch (Throwable error) {
+            reportFatalError(error);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.edgebid.node.transport;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.node.platform.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Another node: the connection to it, and the frames not yet written to that connection. */
+final class Peer {
+    /** Enough for the chunks of a Raft snapshot. */
+    private static final int IN_SITE_QUEUE_BYTES = 8 << 20;
+
+    private static final int CROSS_SITE_QUEUE_BYTES = 1 << 20;
+    private static final long MAX_QUEUE_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long DUPLICATE_TIMEOUT_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(2L * Connection.ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+    private static final Comparator<NodeId> NODE_ORDER =
+            Comparator.comparing(NodeId::site).thenComparingInt(NodeId::index);
+
+    private final NodeId id;
+    private final InetSocketAddress address;
+    private final EventLoop loop;
+    private final boolean inSite;
+    private final int maxQueueBytes;
+    /** If both nodes have dialed, both keep the connection that the lower one dialed. */
+    private final boolean prefersDialed;
+
+    private @Nullable Connection preferredConnection;
+    private @Nullable Connection otherConnection;
+    private @Nullable ByteBuf queue;
+    private long queueStartNanos;
+
+    Peer(NodeId self, NodeId id, InetSocketAddress address, EventLoop loop) {
+        this.id = id;
+        this.address = address;
+        this.loop = loop;
+        inSite = self.site().equals(id.site());
+        maxQueueBytes = inSite ? IN_SITE_QUEUE_BYTES : CROSS_SITE_QUEUE_BYTES;
+        prefersDialed = NODE_ORDER.compare(self, id) < 0;
+    }
+
+    NodeId getId() {
+        return id;
+    }
+
+    InetSocketAddress getAddress() {
+        return address;
+    }
+
+    boolean isInSite() {
+        return inSite;
+    }
+
+    boolean isConnected() {
+        return preferredConnection != null || otherConnection != null;
+    }
+
+    boolean hasQueuedFrames() {
+        return queue != null;
+    }
+
+    /** Queues {@code frame} for the next {@link #flushFrames}, or drops it if the queue is full. */
+    void queueFrame(Frame frame, long sentNanos) {
+        if (!isConnected() && loop.nanoTime() - queueStartNanos > MAX_QUEUE_AGE_NANOS) {
+            discardFrames();
+        }
+        if (queue == null) {
+            queue = ByteBufAllocator.DEFAULT.directBuffer(FrameCodec.HEADER_BYTES + frame.getSerializedSize());
+            queueStartNanos = loop.nanoTime();
+        }
+        if (queue.readableBytes() < maxQueueBytes) {
+            FrameCodec.writeFrame(queue, frame, sentNanos);
+        }
+    }
+
+    /** Writes the queue with one system call, or drops it if the peer has stopped reading. Needs a connection. */
+    void flushFrames() {
+        Connection connection = preferredConnection != null ? preferredConnection : otherConnection;
+        ByteBuf messages = queue;
+        if (connection == null || messages == null) {
+            return;
+        }
+        queue = null;
+        if (connection.getChannel().isWritable()) {
+            connection.writeMessages(messages);
+        } else {
+            messages.release();
+        }
+    }
+
+    void discardFrames() {
+        if (queue != null) {
+            queue.release();
+            queue = null;
+        }
+    }
+
+    void addConnection(Connection connection) {
+        connection
+                .getChannel()
+                .config()
+                .setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueueBytes, maxQueueBytes));
+        Connection replaced;
+        if (connection.isDialed() == prefersDialed) {
+            replaced = preferredConnection;
+            preferredConnection = connection;
+        } else {
+            replaced = otherConnection;
+            otherConnection = connection;
+        }
+        // A node dials again only after it has lost its previous connection.
+        if (replaced != null) {
+            replaced.close();
+        }
+        flushFrames();
+        if (preferredConnection != null && otherConnection != null) {
+            resolveDuplicate(preferredConnection, otherConnection);
+        }
+    }
+
+    void removeConnection(Connection connection) {
+        if (connection.equals(preferredConnection)) {
+            preferredConnection = null;
+        } else if (connection.equals(otherConnection)) {
+            otherConnection = null;
+        }
+    }
+
+    /**
+     * Either both nodes dialed at once, or the peer lost its end of one connection in a power loss or a partition. A
+     * write tells which: a half-open {@code preferred} is reset or times out, and {@code other} then stays.
+     */
+    private void resolveDuplicate(Connection preferred, Connection other) {
+        preferred.writeMessages(Unpooled.wrappedBuffer(new byte[FrameCodec.HEADER_BYTES]));
+        loop.schedule(DUPLICATE_TIMEOUT_NANOS, () -> {
+            if (preferred.equals(preferredConnection)) {
+                other.close();
+            }
+        });
+    }
+}

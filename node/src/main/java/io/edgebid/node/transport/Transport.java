@@ -1,0 +1,210 @@
+package io.edgebid.node.transport;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.node.emulation.LinkEmulator;
+import io.edgebid.node.platform.Network;
+import io.edgebid.node.tls.PeerTls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link Network}: one mutually authenticated TLS connection per pair of nodes, used in both directions. */
+public final class Transport implements Network {
+    private static final int MAX_INCOMING_HANDSHAKE_COUNT = 1024;
+    // Both are shorter than the kernel's first SYN retransmission (1 s), so that a healed link is found sooner.
+    private static final int IN_SITE_CONNECT_TIMEOUT_MILLIS = 150;
+    private static final int CROSS_SITE_CONNECT_TIMEOUT_MILLIS = 500;
+
+    private final NodeId self;
+    private final Map<NodeId, InetSocketAddress> addresses;
+    private final NettyEventLoop loop;
+    private final PeerTls tls;
+    private final @Nullable LinkEmulator emulator;
+    private final Consumer<String> warningLog;
+    private final DialScheduler dialScheduler;
+    private final Map<NodeId, Peer> peers = new HashMap<>();
+    private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
+    private final SequencedSet<Connection> incomingHandshakes = new LinkedHashSet<>();
+    private BiConsumer<NodeId, Frame> receiver = (_, _) -> {};
+
+    public Transport(
+            NodeId self,
+            Map<NodeId, InetSocketAddress> addresses,
+            NettyEventLoop loop,
+            PeerTls tls,
+            @Nullable LinkEmulator emulator,
+            Consumer<String> warningLog) {
+        this.self = self;
+        this.addresses = addresses;
+        this.loop = loop;
+        this.tls = tls;
+        this.emulator = emulator;
+        this.warningLog = warningLog;
+        dialScheduler = new DialScheduler(loop, this::dialPeer);
+    }
+
+    /**
+     * Binds {@code address} as {@link NettyEventLoop#bindListener} does. Called once, before any other method.
+     *
+     * @param frameReceiver gets each frame with the node that its connection's certificate names
+     */
+    public Channel bindListener(InetSocketAddress address, BiConsumer<NodeId, Frame> frameReceiver) {
+        receiver = frameReceiver;
+        return loop.bindListener(address, channel -> {
+            if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
+                incomingHandshakes.getFirst().close();
+            }
+            incomingHandshakes.add(new Connection(Transport.this, channel, tls, null));
+        });
+    }
+
+    @Override
+    public void send(NodeId destination, Frame frame) {
+        Peer peer = findPeer(destination);
+        if (peer == null) {
+            // Another site can name a node that this site's copy of the directory lacks.
+            logWarning("dropped a frame to " + destination + ", which is not a peer in the directory");
+        } else if (frame.getSerializedSize() > FrameCodec.MAX_FRAME_BYTES) {
+            logWarning("dropped a " + frame.getBodyCase() + " frame to " + destination + ": it must be at most "
+                    + FrameCodec.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
+        } else if (emulator == null) {
+            queueFrame(peer, frame, 0);
+        } else if (emulator.canSend(destination)) {
+            queueFrame(peer, frame, emulator.readSendTime());
+        }
+    }
+
+    @Override
+    public void keepConnected(Collection<NodeId> nodes) {
+        dialScheduler.setKeptPeers(
+                nodes.stream().map(this::findPeer).filter(Objects::nonNull).toList());
+    }
+
+    /** Returns null for this node itself and for one that is not in the directory. */
+    @Nullable
+    Peer findPeer(NodeId id) {
+        Peer peer = peers.get(id);
+        if (peer == null && !id.equals(self) && addresses.containsKey(id)) {
+            peer = new Peer(self, id, addresses.get(id), loop);
+            peers.put(id, peer);
+        }
+        return peer;
+    }
+
+    void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received) {
+        loop.runTask(() -> {
+            if (emulator == null) {
+                receiver.accept(sender, received.frame());
+            } else {
+                emulator.deliverFrame(sender, received.frame(), received.sentNanos(), receiver);
+            }
+        });
+    }
+
+    void onHandshakeEnded(Connection connection) {
+        incomingHandshakes.remove(connection);
+    }
+
+    void onConnected(Peer peer, Connection connection) {
+        peer.addConnection(connection);
+        if (connection.isDialed()) {
+            dialScheduler.onDialEnded(peer);
+        }
+    }
+
+    void onDisconnected(Peer peer, Connection connection) {
+        peer.removeConnection(connection);
+        dialScheduler.onDisconnected(peer);
+    }
+
+    void onDialFailed(Peer peer) {
+        if (!peer.isConnected()) {
+            peer.discardFrames();
+        }
+        dialScheduler.onDialEnded(peer);
+    }
+
+    void logWarning(String message) {
+        warningLog.accept(message);
+    }
+
+    void reportFatalError(Throwable error) {
+        loop.reportFatalError(error);
+    }
+
+    /** All frames that one pass of the event loop sends to a peer share a TLS record and a system call. */
+    private void queueFrame(Peer peer, Frame frame, long sentNanos) {
+        boolean hadQueuedFrames = peer.hasQueuedFrames();
+        peer.queueFrame(frame, sentNanos);
+        if (hadQueuedFrames) {
+            return;
+        }
+        if (!peer.isConnected()) {
+            dialScheduler.requestDial(peer);
+            return;
+        }
+        if (unflushedPeers.isEmpty()) {
+            loop.execute(this::flushPeers);
+        }
+        unflushedPeers.add(peer);
+    }
+
+    private void flushPeers() {
+        while (!unflushedPeers.isEmpty()) {
+            unflushedPeers.remove().flushFrames();
+        }
+    }
+
+    private void dialPeer(Peer peer) {
+        String host = peer.getAddress().getHostString();
+        int port = peer.getAddress().getPort();
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        if (literal != null) {
+            connectSocket(peer, new InetSocketAddress(literal, port));
+            return;
+        }
+        // Name resolution blocks.
+        Thread.startVirtualThread(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(host, port);
+            loop.execute(() -> connectSocket(peer, resolved));
+        });
+    }
+
+    private void connectSocket(Peer peer, InetSocketAddress address) {
+        if (address.isUnresolved()) {
+            logWarning("cannot resolve " + address.getHostString() + ", the host of " + peer.getId());
+            onDialFailed(peer);
+            return;
+        }
+        int timeoutMillis = peer.isInSite() ? IN_SITE_CONNECT_TIMEOUT_MILLIS : CROSS_SITE_CONNECT_TIMEOUT_MILLIS;
+        // The TLS engine is created only once connected, which keeps retries to a dead node cheap.
+        ChannelFuture connecting = loop.createBootstrap()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
+                .disableResolver()
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(address);
+        var _ = connecting.addListener(_ -> loop.runTask(() -> {
+            if (connecting.channel().isActive()) {
+                new Connection(this, connecting.channel(), tls, peer);
+            } else {
+                onDialFailed(peer);
+            }
+        }));
+    }
+}

@@ -1,0 +1,133 @@
+package io.edgebid.node.transport;
+
+import static io.edgebid.node.transport.TestFrames.createEnvelope;
+import static io.edgebid.node.transport.TestFrames.createReplication;
+import static io.edgebid.node.transport.TestFrames.encodeMessage;
+import static io.edgebid.node.transport.TestNetwork.AUTHORITY;
+import static io.edgebid.node.transport.TestNetwork.takeNext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.RelayedEnvelope;
+import io.edgebid.node.tls.CertificateAuthority;
+import io.edgebid.node.tls.PeerTls;
+import io.edgebid.node.transport.TestNetwork.TestNode;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PeerRejectionTest {
+    private static final NodeId A0 = new NodeId("a", 0);
+    private static final NodeId B0 = new NodeId("b", 0);
+    private static final NodeId C0 = new NodeId("c", 0);
+
+    @AutoClose
+    private TestNetwork network;
+
+    private TestNode a0;
+    private TestNode b0;
+
+    @BeforeEach
+    void startNodes(@TempDir Path directory) throws IOException {
+        network = new TestNetwork(directory);
+        a0 = network.startNode(A0);
+        b0 = network.startNode(B0);
+    }
+
+    static Stream<Arguments> listInvalidMessages() {
+        Frame relayed = Frame.newBuilder()
+                .setRelayed(RelayedEnvelope.newBuilder().setSite("c"))
+                .build();
+        return Stream.of(
+                arguments("may send only envelopes, got REPLICATION", encodeMessage(createReplication(8))),
+                arguments("may send only envelopes, got RELAYED", encodeMessage(relayed)),
+                arguments("malformed frame", encodeMessage(3, new byte[] {10, 100, 1})),
+                arguments("no known body", encodeMessage(2, new byte[] {120, 1})),
+                arguments("at most 4194304 bytes, got 4194305", encodeMessage((4 << 20) + 1, new byte[0])),
+                arguments("at most 4194304 bytes, got 4294967295", encodeMessage(-1, new byte[0])));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listInvalidMessages")
+    void closesTheConnectionOnAnInvalidMessage(String expectedWarning, byte[] message) throws Exception {
+        sendUntilClosed(AUTHORITY, B0, PeerTls.PROTOCOL, message);
+
+        assertThat(takeNext(a0.warnings)).contains("closed the connection with b/0", expectedWarning);
+        expectOnlyLaterFrames();
+    }
+
+    @Test
+    void rejectsAClientWithoutACertificate() throws Exception {
+        sendUntilClosed(null, B0, PeerTls.PROTOCOL, new byte[0]);
+
+        assertThat(takeNext(a0.warnings)).containsIgnoringCase("certificate");
+        expectOnlyLaterFrames();
+    }
+
+    @Test
+    void rejectsACertificateOfAnotherAuthority() throws Exception {
+        sendUntilClosed(CertificateAuthority.generate(), B0, PeerTls.PROTOCOL, new byte[0]);
+
+        assertThat(takeNext(a0.warnings)).containsIgnoringCase("signature");
+        expectOnlyLaterFrames();
+    }
+
+    @Test
+    void rejectsAnUnknownProtocolVersion() throws Exception {
+        sendUntilClosed(AUTHORITY, B0, "edgebid/99", new byte[0]);
+
+        assertThat(takeNext(a0.warnings)).contains("b/0 does not support protocol version edgebid/1");
+        expectOnlyLaterFrames();
+    }
+
+    @Test
+    void rejectsACertifiedNodeOutsideTheDirectory() throws Exception {
+        sendUntilClosed(AUTHORITY, C0, PeerTls.PROTOCOL, new byte[0]);
+
+        assertThat(takeNext(a0.warnings)).contains("c/0 is not a peer in the directory");
+        expectOnlyLaterFrames();
+    }
+
+    @Test
+    void sendsNothingToASiteThatAnswersAtTheAddressOfAnother() throws Exception {
+        network.addresses.put(C0, network.addresses.get(A0));
+
+        b0.sendFrame(C0, createEnvelope(1));
+
+        assertThat(takeNext(b0.warnings)).contains("expected c/0, got the certificate of a/0");
+        expectOnlyLaterFrames();
+    }
+
+    /** Sends {@code message} and a valid envelope to a/0 in one write, and requires that a/0 closes the connection. */
+    private void sendUntilClosed(CertificateAuthority issuer, NodeId id, String protocol, byte[] message)
+            throws IOException {
+        try (Socket socket = network.connectSocket(A0, issuer, id, protocol)) {
+            OutputStream output = new BufferedOutputStream(socket.getOutputStream());
+            output.write(message);
+            output.write(encodeMessage(createEnvelope(1)));
+            output.flush();
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        } catch (SSLException | SocketException expected) {
+            // An alert or a reset also closes the connection. A read timeout is neither.
+        }
+    }
+
+    private void expectOnlyLaterFrames() throws InterruptedException {
+        b0.sendFrame(A0, createEnvelope(2));
+        a0.expectFrame(B0, createEnvelope(2));
+    }
+}
