@@ -1,0 +1,103 @@
+package io.edgebid.lab.record;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.json.Json;
+import io.edgebid.lab.scenario.WorkloadEvent;
+import io.edgebid.lab.scenario.WorkloadEvent.Fault;
+import io.edgebid.lab.scenario.WorkloadEvent.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of {@code history.jsonl}, where the keys of all components share one object.
+ *
+ * @param scheduledUs when the event was due
+ * @param answer {@link Answer#NONE} for a fault or an unanswered request
+ * @param appliedFault {@link AppliedFault#NONE} for a request
+ */
+public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, AppliedFault appliedFault) {
+    public static HistoryLine ofRequest(Request request, long scheduledUs, Answer answer) {
+        return new HistoryLine(request, scheduledUs, answer, AppliedFault.NONE);
+    }
+
+    public static HistoryLine ofFault(Fault fault, long scheduledUs, AppliedFault appliedFault) {
+        return new HistoryLine(fault, scheduledUs, Answer.NONE, appliedFault);
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static HistoryLine parseJson(ObjectNode object) {
+        return new HistoryLine(
+                Json.extractObject(object, WorkloadEvent.class),
+                Json.extractObject(object, Schedule.class).scheduledUs(),
+                Json.extractObject(object, Answer.class),
+                Json.extractObject(object, AppliedFault.class));
+    }
+
+    @JsonValue
+    ObjectNode toJson() {
+        return Json.mergeObjects(
+                Json.mergeObjects(event, new Schedule(scheduledUs)), event instanceof Request ? answer : appliedFault);
+    }
+
+    private record Schedule(long scheduledUs) {}
+
+    /** The answer to a request. */
+    @JsonInclude(JsonInclude.Include.ALWAYS)
+    public record Answer(
+            @Nullable Long answeredUs,
+            @Nullable RequestOutcome outcome,
+            @Nullable String host,
+            @Nullable Boolean started,
+            @Nullable String reason,
+            @Nullable Integer hostMachine,
+            @Nullable Long fencingToken,
+            @Nullable Integer roundCount) {
+        public static final Answer NONE = new Answer(null, null, null, null, null, null, null, null);
+
+        public static Answer of(long answeredUs, RequestOutcome outcome, @Nullable String reason) {
+            return new Answer(answeredUs, outcome, null, null, reason, null, null, null);
+        }
+
+        public static Answer of(long answeredUs, PlacementAnswer answer) {
+            return new Answer(
+                    answeredUs,
+                    RequestOutcome.valueOf(answer.outcome().name()),
+                    answer.site(),
+                    answer.started(),
+                    answer.reason(),
+                    answer.machine(),
+                    answer.fencingToken(),
+                    answer.roundCount());
+        }
+
+        /** Returns whether the client knows if the request took effect. */
+        public boolean isDefinite() {
+            return answeredUs != null && outcome != RequestOutcome.UNKNOWN;
+        }
+
+        public boolean isPlaced() {
+            return answeredUs != null && outcome == RequestOutcome.PLACED;
+        }
+
+        public boolean isRefused() {
+            return answeredUs != null && outcome == RequestOutcome.REFUSED;
+        }
+    }
+
+    /**
+     * How a fault was applied.
+     *
+     * @param machines every machine of the processes that it hit
+     * @param wasVoter whether any of those processes was a voter
+     */
+    public record AppliedFault(
+            @Nullable Long appliedUs,
+            @Nullable List<Integer> machines,
+            @Nullable Boolean wasVoter) {
+        public static final AppliedFault NONE = new AppliedFault(null, null, null);
+    }
+}

@@ -1,0 +1,154 @@
+package io.edgebid.lab.scenario;
+
+import static io.edgebid.api.ApiLimits.checkRange;
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.json.Json;
+import io.edgebid.api.json.JsonFiles;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Site;
+import io.edgebid.node.emulation.Link;
+import io.edgebid.node.emulation.LinkModel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The content of {@code city.json}. */
+public record City(@Nullable String name, List<CitySite> sites, List<CityLink> links) {
+    public static final int MAX_SITE_COUNT = 10_000;
+    public static final int MAX_MACHINES_PER_SITE = 1_000;
+    /** The value of {@code processesPerSite} that gives every machine its own process. */
+    public static final int PROCESS_PER_MACHINE = Integer.MAX_VALUE;
+
+    public City {
+        sites = List.copyOf(sites);
+        links = List.copyOf(links);
+        checkRange("the number of sites", sites.size(), 1, MAX_SITE_COUNT);
+        Set<String> siteIds = new HashSet<>();
+        for (CitySite site : sites) {
+            if (!siteIds.add(site.id())) {
+                throw new IllegalArgumentException("sites[" + siteIds.size() + "]: duplicate site id " + site.id());
+            }
+        }
+        Set<List<String>> linkedPairs = new HashSet<>();
+        for (CityLink link : links) {
+            List<String> pair = Stream.of(link.from(), link.to()).sorted().toList();
+            for (String siteId : pair) {
+                if (!siteIds.contains(siteId)) {
+                    throw new IllegalArgumentException("links[" + linkedPairs.size() + "]: unknown site " + siteId);
+                }
+            }
+            if (!linkedPairs.add(pair)) {
+                throw new IllegalArgumentException("links[" + linkedPairs.size() + "]: duplicate link " + pair);
+            }
+        }
+    }
+
+    public static City read(Path file) {
+        return JsonFiles.read(file, City.class);
+    }
+
+    /** Assigns machine {@code i} of each site to process {@code i mod processesPerSite}. */
+    public Directory toDirectory(int processesPerSite) {
+        checkRange("processes per site", processesPerSite, Site.VOTER_COUNT, PROCESS_PER_MACHINE);
+        return new Directory(
+                sites.stream().map(site -> site.toSite(processesPerSite)).toList());
+    }
+
+    /** Returns the input of {@link LinkModel}, which gives the round trip of any pair of sites. */
+    public List<Link> toLinks() {
+        return links.stream().map(CityLink::toLink).toList();
+    }
+
+    public LinkModel createLinkModel() {
+        return new LinkModel(toLinks());
+    }
+
+    /** One site. The watermarks are fractions of its capacity. */
+    public record CitySite(
+            String id,
+            @Nullable String district,
+            @Nullable Double latitude,
+            @Nullable Double longitude,
+            int uplinkMbps,
+            List<MachineGroup> machines,
+            @Nullable Double highWatermark,
+            @Nullable Double lowWatermark) {
+        // A site id becomes a file name in the run record.
+        private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
+
+        public CitySite {
+            if (!ID_PATTERN.matcher(id).matches()) {
+                throw new IllegalArgumentException(
+                        "id must have 1 to 64 characters, with no slash, control character or leading dot, got "
+                                + Json.toText(id));
+            }
+            machines = List.copyOf(machines);
+            checkRange("uplink_mbps", uplinkMbps, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+            long machineCount = machines.stream().mapToLong(MachineGroup::count).sum();
+            checkRange(
+                    "the number of machines", Math.clamp(machineCount, 0, Integer.MAX_VALUE), 1, MAX_MACHINES_PER_SITE);
+            checkOptionalRange("latitude", latitude, -90, 90);
+            checkOptionalRange("longitude", longitude, -180, 180);
+            checkOptionalRange("high_watermark", highWatermark, 0, 1);
+            checkOptionalRange("low_watermark", lowWatermark, 0, requireNonNullElse(highWatermark, 1.0));
+        }
+
+        public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
+            return new CitySite(id, district, null, null, uplinkMbps, machines, null, null);
+        }
+
+        Site toSite(int processCount) {
+            List<Machine> expanded = new ArrayList<>();
+            for (MachineGroup group : machines) {
+                for (int index = 0; index < group.count(); index++) {
+                    expanded.add(
+                            new Machine(expanded.size() % processCount, group.acceleratorSlots(), group.memoryMib()));
+                }
+            }
+            return new Site(id, requireNonNullElse(district, ""), uplinkMbps, expanded);
+        }
+
+        private static void checkOptionalRange(String field, @Nullable Double value, double minimum, double maximum) {
+            if (value != null && !(value >= minimum && value <= maximum)) {
+                throw new IllegalArgumentException(
+                        field + " must be from " + minimum + " to " + maximum + ", got " + value);
+            }
+        }
+    }
+
+    /** {@code count} identical machines. */
+    public record MachineGroup(int count, int acceleratorSlots, int memoryMib) {
+        public MachineGroup {
+            checkRange("count", count, 1, MAX_MACHINES_PER_SITE);
+            checkRange("accelerator_slots", acceleratorSlots, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+            checkRange("memory_mib", memoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+        }
+    }
+
+    /** An undirected link; {@code jitterMs} defaults to 0. */
+    public record CityLink(
+            String from, String to, double rttMs, @Nullable Double jitterMs) {
+        public CityLink {
+            var _ = createLink(from, to, rttMs, jitterMs);
+        }
+
+        Link toLink() {
+            return createLink(from, to, rttMs, jitterMs);
+        }
+
+        static Link createLink(String from, String to, double rttMs, @Nullable Double jitterMs) {
+            if (from.equals(to)) {
+                throw new IllegalArgumentException("from and to must be different sites, got " + from + " twice");
+            }
+            return new Link(from, to, rttMs, requireNonNullElse(jitterMs, 0.0));
+        }
+    }
+}

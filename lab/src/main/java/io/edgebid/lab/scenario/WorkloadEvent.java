@@ -1,0 +1,157 @@
+package io.edgebid.lab.scenario;
+
+import static io.edgebid.api.ApiLimits.checkRange;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.core.model.Resources;
+import io.edgebid.lab.scenario.City.CityLink;
+import io.edgebid.node.emulation.Link;
+import io.edgebid.node.emulation.LinkFaults;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of {@code workload.jsonl}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
+@JsonSubTypes({
+    @JsonSubTypes.Type(name = "submit", value = WorkloadEvent.Submit.class),
+    @JsonSubTypes.Type(name = "offload", value = WorkloadEvent.Offload.class),
+    @JsonSubTypes.Type(name = "cancel", value = WorkloadEvent.Cancel.class),
+    @JsonSubTypes.Type(name = "shed", value = WorkloadEvent.Shed.class),
+    @JsonSubTypes.Type(name = "kill", value = WorkloadEvent.Kill.class),
+    @JsonSubTypes.Type(name = "pause", value = WorkloadEvent.Pause.class),
+    @JsonSubTypes.Type(name = "resume", value = WorkloadEvent.Resume.class),
+    @JsonSubTypes.Type(name = "restart", value = WorkloadEvent.Restart.class),
+    @JsonSubTypes.Type(name = "isolate", value = WorkloadEvent.Isolate.class),
+    @JsonSubTypes.Type(name = "partition", value = WorkloadEvent.Partition.class),
+    @JsonSubTypes.Type(name = "heal", value = WorkloadEvent.Heal.class),
+    @JsonSubTypes.Type(name = "set_link", value = WorkloadEvent.SetLink.class)
+})
+public sealed interface WorkloadEvent {
+    /** Returns when the event is due after the preload, or null for the preload itself. */
+    @Nullable
+    Double atMs();
+
+    /** A call to the API of {@code site}. */
+    sealed interface Request extends WorkloadEvent {
+        String site();
+    }
+
+    /** A request about one task, sent to its origin. */
+    sealed interface TaskRequest extends Request {
+        String task();
+    }
+
+    /** A change to processes or links, repairs included. */
+    sealed interface Fault extends WorkloadEvent {}
+
+    /** A fault that hits whole processes of one site. */
+    sealed interface MachineFault extends Fault {
+        String site();
+
+        MachineSelector machine();
+    }
+
+    record Submit(
+            @Nullable Double atMs,
+            String task,
+            String site,
+            TaskKind kind,
+            String model,
+            int acceleratorSlots,
+            int memoryMib,
+            int uplinkMbps,
+            double latencyLimitMs,
+            double durationS,
+            @Nullable Integer priority,
+            @Nullable Integer forwardingMbps)
+            implements TaskRequest {
+        /** Also validates the task's fields. */
+        public TaskSubmission toSubmission() {
+            return new TaskSubmission(
+                    task,
+                    kind,
+                    model,
+                    acceleratorSlots,
+                    memoryMib,
+                    uplinkMbps,
+                    latencyLimitMs,
+                    durationS,
+                    priority,
+                    forwardingMbps,
+                    null);
+        }
+
+        public Resources getResources() {
+            return new Resources(acceleratorSlots, memoryMib, uplinkMbps);
+        }
+
+        /** Returns what the origin commits while the task runs elsewhere. */
+        public Resources getForwardingResources() {
+            return new Resources(0, 0, requireNonNullElse(forwardingMbps, 0));
+        }
+    }
+
+    record Offload(Double atMs, String task, String site) implements TaskRequest {}
+
+    record Cancel(Double atMs, String task, String site) implements TaskRequest {}
+
+    record Shed(Double atMs, String site, int taskCount) implements Request {
+        public Shed {
+            checkRange("task_count", taskCount, 1, ApiLimits.MAX_SHED_TASK_COUNT);
+        }
+    }
+
+    record Kill(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+
+    record Pause(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+
+    record Resume(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+
+    /** A null {@code disk} means {@code INTACT}. */
+    record Restart(
+            Double atMs,
+            String site,
+            MachineSelector machine,
+            @Nullable DiskState disk) implements MachineFault {}
+
+    record Isolate(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+
+    record Partition(
+            Double atMs,
+            List<String> sites,
+            @Nullable List<String> others,
+            @Nullable Boolean oneWay) implements Fault {
+        public LinkFaults applyTo(LinkFaults faults) {
+            return faults.withPartition(sites, others, requireNonNullElse(oneWay, false));
+        }
+    }
+
+    record Heal(Double atMs) implements Fault {}
+
+    record SetLink(
+            Double atMs,
+            String from,
+            String to,
+            double rttMs,
+            @Nullable Double jitterMs) implements Fault {
+        public SetLink {
+            var _ = CityLink.createLink(from, to, rttMs, jitterMs);
+        }
+
+        public Link toLink() {
+            return CityLink.createLink(from, to, rttMs, jitterMs);
+        }
+    }
+
+    /** {@code STALE} is the disk as it was after the preload. */
+    enum DiskState {
+        INTACT,
+        EMPTY,
+        STALE
+    }
+}
