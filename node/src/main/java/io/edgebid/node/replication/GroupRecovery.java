@@ -1,0 +1,257 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.core.model.Site;
+import io.edgebid.node.proto.Fence;
+import io.edgebid.node.proto.GroupId;
+import io.edgebid.node.proto.LogPosition;
+import io.edgebid.node.proto.Member;
+import io.edgebid.node.proto.Membership;
+import io.edgebid.node.proto.PeerStatus;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a group at a site that has no quorum, which includes its first boot. The node with the newest log has every
+ * node that could hold a committed entry accept a fence, then founds the new group from that log. The safety argument
+ * is in docs/replication.md.
+ */
+final class GroupRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
+    /** How long nodes that are not required get to report a newer log. */
+    private static final long DISCOVERY_NANOS = 750_000_000;
+    /** How long the required nodes may be present without a leader before a recovery starts, or starts again. */
+    private static final long STALL_TIMEOUT_NANOS = 3_000_000_000L;
+
+    private static final long FORCE_LIFETIME_NANOS = 600_000_000;
+    private static final long WARNING_PERIOD_NANOS = 30_000_000_000L;
+    /** Puts a forced group above the groups that the unreachable nodes may have founded meanwhile. */
+    private static final int FORCED_EPOCH_STEP = 16;
+
+    private final LocalNode local;
+    private final PeerTable peers;
+    private boolean searching;
+    private long searchStartNanos;
+    private long stallStartNanos;
+    private long lastWarningNanos;
+    private long forcedUntilNanos;
+    /** The incarnation with which this node proposed its fence. The attempt ends with that incarnation. */
+    private @Nullable Endpoint proposer;
+
+    GroupRecovery(LocalNode local, PeerTable peers) {
+        this.local = local;
+        this.peers = peers;
+    }
+
+    /** Probes the site while this node has no leader and may be needed. Other standbys stay silent. */
+    void searchForGroup() {
+        boolean wasSearching = searching;
+        searching = !local.hasLeader()
+                && (local.getMember() != null
+                        || local.getVoters().contains(local.getId().index())
+                        || (local.getStore().getPosition().hasGroup() && !isLogOutdated())
+                        || isForced());
+        if (!searching) {
+            return;
+        }
+        if (!wasSearching) {
+            searchStartNanos = local.getLoop().nanoTime();
+            stallStartNanos = searchStartNanos;
+            lastWarningNanos = searchStartNanos;
+        }
+        advanceRecovery();
+        sendRequests();
+    }
+
+    boolean isSearching() {
+        return searching;
+    }
+
+    /** Lets this node recover without the missing nodes for a short time. The operator's node keeps renewing it. */
+    void permitForcedRecovery() {
+        forcedUntilNanos = local.getLoop().nanoTime() + FORCE_LIFETIME_NANOS;
+    }
+
+    void handleFence(Fence fence) {
+        if (!local.hasLeader()
+                && fence.getGroup().getEpoch() > local.getFence().getGroup().getEpoch()
+                && !LogOrder.isNewer(local.getStore().getPosition(), fence.getPosition())) {
+            local.acceptFence(fence);
+        }
+    }
+
+    /** Takes the next step that the peers' statuses allow. */
+    void advanceRecovery() {
+        if (!searching) {
+            return;
+        }
+        long nowNanos = local.getLoop().nanoTime();
+        SequencedSet<Integer> nodes = listRequiredNodes();
+        List<Integer> missingNodes =
+                nodes.stream().filter(node -> !isPresent(node)).toList();
+        nodes.removeAll(missingNodes);
+        if (!isFounder() || isBlocked(missingNodes, nowNanos)) {
+            proposer = null;
+            stallStartNanos = nowNanos;
+            return;
+        }
+        if (!local.getFence().getNodesList().containsAll(nodes) || peers.hasStatus(this::hasCompetingFence)) {
+            proposer = null;
+        }
+        if (isProposing() && nodes.stream().allMatch(this::hasAcceptedFence)) {
+            foundGroup(nodes);
+        } else if (nowNanos - stallStartNanos > STALL_TIMEOUT_NANOS
+                || (!isProposing() && isDiscoveryComplete(nowNanos) && !hasLiveQuorum())) {
+            proposeFence(nodes);
+        }
+    }
+
+    /** Returns this node, then each node that may hold a committed entry which this node's log lacks, voters first. */
+    private SequencedSet<Integer> listRequiredNodes() {
+        SequencedSet<Integer> nodes = new LinkedHashSet<>(List.of(local.getId().index()));
+        List<Membership> memberships = local.getStore().getLatestMemberships();
+        memberships.forEach(membership -> membership.getVotersList().forEach(voter -> nodes.add(voter.getNode())));
+        if (memberships.isEmpty()) {
+            nodes.addAll(local.getVoters());
+        } else if (memberships.getFirst().getVotersCount() < Site.VOTER_COUNT) {
+            // The learner's promotion can commit on the learner and only one of these voters.
+            memberships.getFirst().getLearnersList().forEach(learner -> nodes.add(learner.getNode()));
+        }
+        streamFences().filter(this::mayHaveNewerGroup).forEach(fence -> nodes.addAll(fence.getNodesList()));
+        return nodes;
+    }
+
+    private Stream<Fence> streamFences() {
+        return Stream.concat(
+                Stream.of(local.getFence()),
+                peers.listPeers().stream().map(peer -> peer.status().getFence()));
+    }
+
+    private boolean mayHaveNewerGroup(Fence fence) {
+        return LogOrder.isNewer(fence.getGroup(), local.getStore().getPosition().getGroup())
+                && !LogOrder.isNewer(local.getCommitPoint().getPosition(), fence.getPosition());
+    }
+
+    /** Returns whether nobody has a leader and this node has the newest log. The lowest index wins a tie. */
+    private boolean isFounder() {
+        LogPosition position = local.getStore().getPosition();
+        return !local.hasLeader()
+                && peers.listPeers().stream()
+                        .noneMatch(peer -> peer.status().getHasLeader()
+                                || LogOrder.isNewer(peer.status().getPosition(), position)
+                                || (peer.status().getPosition().equals(position)
+                                        && peer.endpoint().node()
+                                                < local.getId().index()));
+    }
+
+    private boolean isBlocked(List<Integer> missingNodes, long nowNanos) {
+        boolean blocked = !isForced() && (!missingNodes.isEmpty() || isLogOutdated());
+        if (blocked && nowNanos - lastWarningNanos > WARNING_PERIOD_NANOS) {
+            lastWarningNanos = nowNanos;
+            LOGGER.warn(
+                    "{} has no quorum and waits for {}; after a permanent loss, run 'edgebid site recover'",
+                    local.getId(),
+                    missingNodes.isEmpty() ? "a node with the committed log" : "nodes " + missingNodes);
+        }
+        return blocked;
+    }
+
+    private boolean isLogOutdated() {
+        return LogOrder.isNewer(
+                local.getCommitPoint().getPosition(), local.getStore().getPosition());
+    }
+
+    private boolean isDiscoveryComplete(long nowNanos) {
+        return peers.listPeers().size() == local.getOtherNodes().size()
+                || nowNanos - searchStartNanos >= DISCOVERY_NANOS;
+    }
+
+    /** Returns whether enough of the voters' incarnations still exist to elect a leader. */
+    private boolean hasLiveQuorum() {
+        List<Membership> memberships = local.getStore().getLatestMemberships();
+        List<Member> voters =
+                memberships.isEmpty() ? List.of() : memberships.getFirst().getVotersList();
+        long liveCount = voters.stream()
+                .filter(voter -> getMember(voter.getNode()).equals(voter))
+                .count();
+        return liveCount > voters.size() / 2;
+    }
+
+    private void proposeFence(SequencedSet<Integer> nodes) {
+        LogPosition position = local.getStore().getPosition();
+        long highestEpoch = Stream.concat(
+                        streamFences().map(Fence::getGroup),
+                        Stream.of(
+                                position.getGroup(),
+                                local.getCommitPoint().getPosition().getGroup()))
+                .mapToLong(GroupId::getEpoch)
+                .reduce(0, Math::max);
+        local.acceptFence(Fence.newBuilder()
+                .setGroup(GroupId.newBuilder()
+                        .setEpoch(highestEpoch + (isForced() ? FORCED_EPOCH_STEP : 1))
+                        .setNonce(local.getRandom().nextLong()))
+                .setPosition(position)
+                .addAllNodes(nodes)
+                .build());
+        proposer = local.getEndpoint();
+        stallStartNanos = local.getLoop().nanoTime();
+        if (nodes.size() == 1) {
+            foundGroup(nodes);
+        } else {
+            sendRequests();
+        }
+    }
+
+    private void sendRequests() {
+        for (int node : local.getOtherNodes()) {
+            boolean fenced = isProposing() && local.getFence().getNodesList().contains(node);
+            local.sendStatus(
+                    peers.getEndpoint(node), fenced ? PeerStatus.Request.ACCEPT_FENCE : PeerStatus.Request.PROBE);
+        }
+    }
+
+    private void foundGroup(SequencedSet<Integer> nodes) {
+        List<Integer> voters = nodes.stream().limit(Site.VOTER_COUNT).toList();
+        LOGGER.info(
+                "{} starts group {} with voters {}",
+                local.getId(),
+                local.getFence().getGroup().getEpoch(),
+                voters);
+        local.foundGroup(voters.stream().map(this::getMember).toList());
+        searching = false;
+    }
+
+    private boolean hasCompetingFence(PeerStatus status) {
+        return status.getFence().getGroup().getEpoch()
+                        >= local.getFence().getGroup().getEpoch()
+                && !status.getFence().equals(local.getFence());
+    }
+
+    private boolean hasAcceptedFence(int node) {
+        return node == local.getId().index()
+                || peers.findPeer(node)
+                        .filter(peer -> peer.status().getFence().equals(local.getFence())
+                                && !peer.status().hasGroup())
+                        .isPresent();
+    }
+
+    private boolean isPresent(int node) {
+        return node == local.getId().index() || peers.findPeer(node).isPresent();
+    }
+
+    private Member getMember(int node) {
+        return (node == local.getId().index() ? local.getEndpoint() : peers.getEndpoint(node)).encode();
+    }
+
+    private boolean isProposing() {
+        return local.getEndpoint().equals(proposer) && local.getMember() == null;
+    }
+
+    private boolean isForced() {
+        return local.getLoop().nanoTime() < forcedUntilNanos;
+    }
+}

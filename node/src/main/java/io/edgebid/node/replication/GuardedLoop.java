@@ -1,0 +1,51 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.Platform;
+
+/**
+ * An event loop that stops for good at the first exception. MicroRaft catches what its callbacks throw and continues,
+ * so every write, send and replica call goes through {@link #runGuarded}.
+ */
+final class GuardedLoop implements EventLoop {
+    private final Platform platform;
+    private boolean stopped;
+
+    GuardedLoop(Platform platform) {
+        this.platform = platform;
+    }
+
+    /** Runs {@code action} now, unless the loop has stopped. */
+    void runGuarded(Runnable action) {
+        if (stopped) {
+            return;
+        }
+        try {
+            action.run();
+        } catch (RuntimeException | Error e) {
+            if (!stopped) {
+                stopped = true;
+                platform.fatalErrorHandler().accept(e);
+            }
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    @Override
+    public long nanoTime() {
+        return platform.loop().nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        platform.loop().execute(() -> runGuarded(task));
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        platform.loop().schedule(delayNanos, () -> runGuarded(task));
+    }
+}

@@ -1,0 +1,223 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.node.platform.Platform;
+import io.edgebid.node.proto.CommitPoint;
+import io.edgebid.node.proto.Fence;
+import io.edgebid.node.proto.GroupFileRecord;
+import io.edgebid.node.proto.GroupId;
+import io.edgebid.node.proto.LogPosition;
+import io.edgebid.node.proto.Member;
+import io.edgebid.node.proto.Membership;
+import io.edgebid.node.proto.PeerStatus;
+import io.edgebid.node.proto.ReplicationMessage;
+import io.microraft.model.log.SnapshotEntry;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** This node's current incarnation, the group that it has joined, and what it knows about the site's groups. */
+final class LocalNode {
+    private final NodeId id;
+    private final Platform platform;
+    private final Replica replica;
+    private final int snapshotEntryCount;
+    private final List<Integer> otherNodes;
+    private final GuardedLoop loop;
+    private final LogStore store;
+    private Endpoint endpoint;
+    private @Nullable RaftMember member;
+    private Fence fence = Fence.getDefaultInstance();
+    private CommitPoint commitPoint = CommitPoint.getDefaultInstance();
+    private List<Integer> voters;
+
+    LocalNode(NodeId id, Site site, Platform platform, Replica replica, int snapshotEntryCount) {
+        this.id = id;
+        this.platform = platform;
+        this.replica = replica;
+        this.snapshotEntryCount = snapshotEntryCount;
+        this.otherNodes =
+                site.listNodes().stream().filter(node -> node != id.index()).toList();
+        this.loop = new GuardedLoop(platform);
+        this.store = new LogStore(platform.disk(), loop);
+        this.endpoint = drawEndpoint(id, platform);
+        this.voters = site.listInitialVoters();
+    }
+
+    private static Endpoint drawEndpoint(NodeId id, Platform platform) {
+        return new Endpoint(id.index(), platform.random().nextLong(1, Long.MAX_VALUE));
+    }
+
+    void loadState() {
+        store.loadLog();
+        GroupFileRecord record = store.loadGroupRecord();
+        fence = record.getFence();
+        if (record.getCommitPoint().hasPosition()) {
+            setCommitPoint(record.getCommitPoint());
+        }
+    }
+
+    /** Joins {@code group} unless it is superseded. Only a group that lists an incarnation sends Raft messages to it. */
+    void joinGroup(GroupId group, Endpoint contact) {
+        if (!isSuperseded(group)) {
+            member = RaftMember.createJoiner(this, group, contact);
+            member.start();
+        }
+    }
+
+    /** Starts the group of the accepted fence from the stored log. */
+    void foundGroup(List<Member> firstVoters) {
+        SnapshotEntry snapshot = ReplicaStateMachine.createFirstSnapshot(replica, store.loadLog(), firstVoters);
+        member = RaftMember.createFounder(this, fence.getGroup(), snapshot);
+        member.saveLog();
+        member.start();
+    }
+
+    /** Ends the incarnation, so that it never votes or acknowledges again. */
+    void leaveGroup() {
+        if (member != null) {
+            member.close();
+            member = null;
+        }
+        store.closeLog();
+        endpoint = drawEndpoint(id, platform);
+    }
+
+    void leaveGroupIfExcluded() {
+        if (member != null && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
+            leaveGroup();
+        }
+    }
+
+    private boolean isSuperseded(GroupId group) {
+        return LogOrder.isNewer(commitPoint.getPosition().getGroup(), group)
+                || LogOrder.isNewer(store.getPosition().getGroup(), group);
+    }
+
+    /** A leader stops sending to a member when it appends the removal, so the member's own log never shows it. */
+    private boolean isRemoved(RaftMember current) {
+        if (current.hasLeader()) {
+            return false;
+        }
+        LogPosition logEnd = LogOrder.createPosition(
+                current.getGroup(), current.getState().log().lastLogOrSnapshotEntry());
+        Membership membership = commitPoint.getMembership();
+        return LogOrder.isNewer(commitPoint.getPosition(), logEnd)
+                && !membership.getVotersList().contains(endpoint.encode())
+                && !membership.getLearnersList().contains(endpoint.encode());
+    }
+
+    void acceptFence(Fence newFence) {
+        leaveGroup();
+        fence = newFence;
+        saveGroupRecord();
+    }
+
+    /** Keeps the newest commit point, durably if it has other voters: a standby then prevents a rollback too. */
+    void recordCommitPoint(CommitPoint candidate) {
+        if (LogOrder.isNewer(candidate.getPosition(), commitPoint.getPosition())) {
+            List<Member> previousVoters = commitPoint.getMembership().getVotersList();
+            setCommitPoint(candidate);
+            if (!previousVoters.equals(candidate.getMembership().getVotersList())) {
+                saveGroupRecord();
+            }
+        }
+    }
+
+    private void setCommitPoint(CommitPoint newCommitPoint) {
+        commitPoint = newCommitPoint;
+        voters = commitPoint.getMembership().getVotersList().stream()
+                .map(Member::getNode)
+                .sorted()
+                .toList();
+    }
+
+    private void saveGroupRecord() {
+        store.saveGroupRecord(GroupFileRecord.newBuilder()
+                .setFence(fence)
+                .setCommitPoint(commitPoint)
+                .build());
+    }
+
+    /** Sends to whichever incarnation {@code node} has. */
+    void sendStatus(int node, PeerStatus.Request request) {
+        sendStatus(new Endpoint(node, 0), request);
+    }
+
+    void sendStatus(Endpoint recipient, PeerStatus.Request request) {
+        PeerStatus.Builder status = PeerStatus.newBuilder()
+                .setRequest(request)
+                .setHasLeader(hasLeader())
+                .setPosition(store.getPosition())
+                .setFence(fence)
+                .setCommitPoint(commitPoint);
+        if (member != null) {
+            status.setGroup(member.getGroup());
+        }
+        sendMessage(recipient, ReplicationMessage.newBuilder().setStatus(status));
+    }
+
+    void sendMessage(Endpoint recipient, ReplicationMessage.Builder message) {
+        message.setSenderIncarnation(endpoint.incarnation()).setRecipientIncarnation(recipient.incarnation());
+        Frame frame = Frame.newBuilder()
+                .setReplication(message.build().toByteString())
+                .build();
+        loop.runGuarded(() -> platform.network().send(new NodeId(id.site(), recipient.node()), frame));
+    }
+
+    boolean hasLeader() {
+        return member != null && member.hasLeader();
+    }
+
+    NodeId getId() {
+        return id;
+    }
+
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    /** Returns null for a standby. */
+    @Nullable
+    RaftMember getMember() {
+        return member;
+    }
+
+    Fence getFence() {
+        return fence;
+    }
+
+    CommitPoint getCommitPoint() {
+        return commitPoint;
+    }
+
+    List<Integer> getVoters() {
+        return voters;
+    }
+
+    List<Integer> getOtherNodes() {
+        return otherNodes;
+    }
+
+    GuardedLoop getLoop() {
+        return loop;
+    }
+
+    LogStore getStore() {
+        return store;
+    }
+
+    Replica getReplica() {
+        return replica;
+    }
+
+    RandomGenerator getRandom() {
+        return platform.random();
+    }
+
+    int getSnapshotEntryCount() {
+        return snapshotEntryCount;
+    }
+}

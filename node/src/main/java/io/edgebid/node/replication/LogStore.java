@@ -1,0 +1,212 @@
+package io.edgebid.node.replication;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.node.platform.Disk;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.proto.GroupFileRecord;
+import io.edgebid.node.proto.GroupId;
+import io.edgebid.node.proto.LogFileRecord;
+import io.edgebid.node.proto.LogPosition;
+import io.edgebid.node.proto.Membership;
+import io.edgebid.node.proto.RaftEntry;
+import io.edgebid.node.storage.WriteAheadLog;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's durable replication state. Terms and votes are not part of it: they belong to an incarnation, and no
+ * incarnation outlives its process.
+ */
+final class LogStore {
+    private static final String LOG_FILE = "log";
+    private static final String GROUP_FILE = "group";
+    private static final long MIN_COMPACTION_BYTES = 4 * 1024 * 1024;
+    private static final long SLOW_SYNC_NANOS = 150_000_000;
+    private static final int MAX_SLOW_SYNC_COUNT = 3;
+
+    private final Disk disk;
+    private final EventLoop loop;
+    /** The stored snapshot's membership, then the result of each stored change. */
+    private final List<Membership> memberships = new ArrayList<>();
+
+    private LogPosition position = LogPosition.getDefaultInstance();
+    /** Null while the file holds the log of an earlier incarnation. */
+    private @Nullable WriteAheadLog file;
+
+    private long snapshotIndex;
+    private long nextIndex;
+    private long snapshotBytes;
+    private long entryBytes;
+    private int slowSyncCount;
+
+    /** A snapshot and the entries after it. */
+    record StoredLog(ByteString snapshot, List<RaftEntry> entries) {}
+
+    LogStore(Disk disk, EventLoop loop) {
+        this.disk = disk;
+        this.loop = loop;
+    }
+
+    StoredLog loadLog() {
+        List<ByteString> chunks = new ArrayList<>();
+        List<RaftEntry> entries = new ArrayList<>();
+        try {
+            for (ByteString bytes : WriteAheadLog.readRecords(disk, LOG_FILE)) {
+                LogFileRecord record = LogFileRecord.parseFrom(bytes);
+                trackRecord(record);
+                chunks.add(record.getSnapshotChunk());
+                for (RaftEntry entry : record.getEntriesList()) {
+                    while (!entries.isEmpty() && entries.getLast().getIndex() >= entry.getIndex()) {
+                        entries.removeLast();
+                    }
+                    entries.add(entry);
+                }
+            }
+        } catch (IOException e) {
+            throw describeFailure("read", e);
+        }
+        return new StoredLog(ByteString.copyFrom(chunks), entries);
+    }
+
+    /**
+     * Makes {@code log} durable, unless the log of an earlier incarnation is still newer. That can hold only for a
+     * learner that has not caught up, whose acknowledgements count toward no quorum.
+     */
+    void saveLog(GroupId group, RaftLog log) {
+        try {
+            if (file == null) {
+                if (log.snapshotIndex() > 0
+                        && !LogOrder.isNewer(position, LogOrder.createPosition(group, log.lastLogOrSnapshotEntry()))) {
+                    replaceLog(group, log);
+                }
+            } else if (log.snapshotIndex() != snapshotIndex) {
+                replaceLog(group, log);
+            } else if (nextIndex <= log.lastLogOrSnapshotIndex()) {
+                LogFileRecord record = encodeEntries(log, nextIndex);
+                long startNanos = loop.nanoTime();
+                file.appendRecord(record);
+                slowSyncCount = loop.nanoTime() - startNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
+                trackRecord(record);
+            }
+        } catch (IOException e) {
+            throw describeFailure("write", e);
+        }
+    }
+
+    /** Makes the next {@link #saveLog} overwrite the entries from {@code index} on. */
+    void truncateEntries(long index) {
+        nextIndex = Math.min(nextIndex, index);
+    }
+
+    private void replaceLog(GroupId group, RaftLog log) throws IOException {
+        SnapshotEntry snapshot = log.snapshotEntry();
+        List<LogFileRecord> records = new ArrayList<>();
+        records.add(LogFileRecord.newBuilder()
+                .setSnapshotPosition(LogOrder.createPosition(group, snapshot))
+                .setSnapshotMembership(EntryCodec.encodeMembership(snapshot.getGroupMembersView()))
+                .build());
+        for (Object chunk : (List<?>) snapshot.getOperation()) {
+            ByteString bytes = (ByteString) ((SnapshotChunk) chunk).getOperation();
+            records.add(LogFileRecord.newBuilder().setSnapshotChunk(bytes).build());
+        }
+        records.add(encodeEntries(log, snapshot.getIndex() + 1));
+        closeLog();
+        file = WriteAheadLog.replaceFile(disk, LOG_FILE, records);
+        records.forEach(this::trackRecord);
+    }
+
+    private LogFileRecord encodeEntries(RaftLog log, long firstIndex) {
+        LogFileRecord.Builder record = LogFileRecord.newBuilder();
+        long nowNanos = loop.nanoTime();
+        for (long index = firstIndex; index <= log.lastLogOrSnapshotIndex(); index++) {
+            record.addEntries(EntryCodec.encodeEntry(log.getLogEntry(index), nowNanos));
+        }
+        return record.build();
+    }
+
+    private void trackRecord(LogFileRecord record) {
+        if (record.hasSnapshotPosition()) {
+            position = record.getSnapshotPosition();
+            snapshotIndex = position.getIndex();
+            snapshotBytes = 0;
+            entryBytes = 0;
+            memberships.clear();
+            memberships.add(record.getSnapshotMembership());
+        }
+        snapshotBytes += record.getSnapshotChunk().size();
+        List<RaftEntry> entries = record.getEntriesList();
+        if (!entries.isEmpty()) {
+            memberships.removeIf(
+                    membership -> membership.getLogIndex() >= entries.getFirst().getIndex());
+            for (RaftEntry entry : entries) {
+                if (entry.hasMembershipChange()) {
+                    memberships.add(entry.getMembershipChange().getResult());
+                }
+            }
+            RaftEntry last = entries.getLast();
+            position = position.toBuilder()
+                    .setTerm(last.getTerm())
+                    .setIndex(last.getIndex())
+                    .build();
+            entryBytes += record.getSerializedSize();
+        }
+        nextIndex = position.getIndex() + 1;
+    }
+
+    /** Ends the current incarnation's log. It stays on disk until {@link #saveLog} gets one that is as new. */
+    void closeLog() {
+        try {
+            if (file != null) {
+                file.close();
+                file = null;
+            }
+        } catch (IOException e) {
+            throw describeFailure("close", e);
+        }
+    }
+
+    GroupFileRecord loadGroupRecord() {
+        try {
+            return GroupFileRecord.parseFrom(ByteString.copyFrom(WriteAheadLog.readRecords(disk, GROUP_FILE)));
+        } catch (IOException e) {
+            throw describeFailure("read", e);
+        }
+    }
+
+    void saveGroupRecord(GroupFileRecord record) {
+        try {
+            WriteAheadLog.replaceFile(disk, GROUP_FILE, List.of(record)).close();
+        } catch (IOException e) {
+            throw describeFailure("write", e);
+        }
+    }
+
+    private UncheckedIOException describeFailure(String action, IOException cause) {
+        return new UncheckedIOException(
+                "cannot %s the replicated log in %s: %s".formatted(action, disk, cause.getMessage()), cause);
+    }
+
+    /** Returns the end of the durable log, or the default instance if there is none. */
+    LogPosition getPosition() {
+        return position;
+    }
+
+    /** Returns the stored log's last membership, then the one before it. Either may be the committed one. */
+    List<Membership> getLatestMemberships() {
+        return memberships.reversed().stream().limit(2).toList();
+    }
+
+    boolean needsCompaction() {
+        return file != null && entryBytes > Math.max(MIN_COMPACTION_BYTES, snapshotBytes);
+    }
+
+    boolean isDiskSlow() {
+        return slowSyncCount >= MAX_SLOW_SYNC_COUNT;
+    }
+}

@@ -1,0 +1,317 @@
+package io.edgebid.node.replication;
+
+import static io.edgebid.node.replication.EntryCodec.MODELS;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.node.proto.GroupId;
+import io.edgebid.node.proto.Membership;
+import io.edgebid.node.proto.RaftPacket;
+import io.microraft.MembershipChangeMode;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import io.microraft.persistence.RestoredRaftState;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One incarnation's MicroRaft node in one group. */
+final class RaftMember {
+    /** Far above the in-flight limit, so that the log always has room for a new leader's first entry. */
+    private static final int MAX_PENDING_ENTRY_COUNT = 1024;
+
+    private static final int MAX_BATCH_ENTRY_COUNT = 256;
+    /** Limits the elections at a site whose disks are all slow. */
+    private static final long MIN_TRANSFER_INTERVAL_NANOS = 30_000_000_000L;
+
+    private final LocalNode local;
+    private final GroupId group;
+    private final RaftScheduler scheduler;
+    private final RaftNodeImpl node;
+    /** The term in which the replica has been told that it leads, or 0. */
+    private int leadershipTerm;
+
+    private long nextTransferNanos;
+
+    private RaftMember(LocalNode local, GroupId group, RaftNode.RaftNodeBuilder builder) {
+        this.local = local;
+        this.group = group;
+        this.scheduler = new RaftScheduler(local.getLoop(), local.getRandom());
+        this.node = (RaftNodeImpl) builder.setGroupId(group)
+                .setConfig(RaftScheduler.configureTimeouts()
+                        .setCommitCountToTakeSnapshot(local.getSnapshotEntryCount())
+                        .setMaxPendingLogEntryCount(MAX_PENDING_ENTRY_COUNT)
+                        .setAppendEntriesRequestBatchSize(MAX_BATCH_ENTRY_COUNT)
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .build())
+                .setExecutor(scheduler)
+                .setClock(scheduler.withZone(ZoneOffset.UTC))
+                .setRandom(scheduler.createElectionRandom())
+                .setTransport(new RaftTransport(local, this))
+                .setStateMachine(new ReplicaStateMachine(local, this))
+                .setStore(new StoreAdapter())
+                .setRaftNodeReportListener(report -> {
+                    if (report.getRole() != RaftRole.LEADER) {
+                        endLeadership();
+                    }
+                })
+                .build();
+    }
+
+    /** Creates the only member that has the group's first snapshot, and so the only one that can be elected at first. */
+    static RaftMember createFounder(LocalNode local, GroupId group, SnapshotEntry snapshot) {
+        Endpoint self = local.getEndpoint();
+        RestoredRaftState state = new RestoredRaftState(
+                MODELS.createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(self)
+                        .setVoting(true)
+                        .build(),
+                EntryCodec.decodeMembership(
+                        Membership.newBuilder().addVoters(self.encode()).build()),
+                MODELS.createRaftTermPersistentStateBuilder().setTerm(0).build(),
+                snapshot,
+                List.of());
+        return new RaftMember(local, group, RaftNode.newBuilder().setRestoredState(state));
+    }
+
+    /** Creates a member with an empty log. It starts no election until its log says that it is a voter. */
+    static RaftMember createJoiner(LocalNode local, GroupId group, Endpoint contact) {
+        return new RaftMember(
+                local,
+                group,
+                RaftNode.newBuilder().setLocalEndpoint(local.getEndpoint()).setInitialGroupMembers(List.of(contact)));
+    }
+
+    void start() {
+        node.start().join();
+    }
+
+    void receivePacket(Endpoint sender, RaftPacket packet) {
+        RaftTransport.deliverPacket(node, sender, packet, local.getLoop().nanoTime());
+    }
+
+    void appendEntry(ByteString entry, Runnable onCommitted) {
+        Operation operation = new Operation.Data(entry, local.getLoop().nanoTime());
+        submitAsLeader(() -> node.replicate(operation), onCommitted);
+    }
+
+    void confirmLeadership(Runnable onConfirmed) {
+        submitAsLeader(
+                () -> node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+                onConfirmed);
+    }
+
+    void changeMembership(Endpoint endpoint, MembershipChangeMode mode, Runnable onCommitted) {
+        submitAsLeader(
+                () -> node.changeMembership(
+                        endpoint, mode, node.getCommittedMembers().getLogIndex()),
+                onCommitted);
+    }
+
+    /** Runs {@code request} within the current leadership. A failure ends it, so no later request is appended. */
+    private void submitAsLeader(Supplier<CompletableFuture<?>> request, Runnable onSuccess) {
+        int term = leadershipTerm;
+        scheduler.submit(() -> {
+            if (term == 0 || term != leadershipTerm) {
+                return;
+            }
+            observeFuture(request.get(), succeeded -> {
+                if (term == leadershipTerm) {
+                    if (succeeded) {
+                        onSuccess.run();
+                    } else {
+                        stepDown();
+                    }
+                }
+            });
+        });
+    }
+
+    private void observeFuture(CompletableFuture<?> future, Consumer<Boolean> onCompleted) {
+        var _ = future.whenComplete(
+                (_, failure) -> local.getLoop().runGuarded(() -> onCompleted.accept(failure == null)));
+    }
+
+    void onNewTermApplied(int term) {
+        if (isRaftLeader() && term == getState().term()) {
+            leadershipTerm = term;
+            local.getLoop().runGuarded(local.getReplica()::onLeadershipGained);
+        }
+    }
+
+    private void endLeadership() {
+        if (leadershipTerm != 0) {
+            leadershipTerm = 0;
+            local.getLoop().runGuarded(local.getReplica()::onLeadershipLost);
+        }
+    }
+
+    private void stepDown() {
+        endLeadership();
+        int term = getState().term();
+        // Deferred, since the caller may be inside MicroRaft.
+        scheduler.submit(() -> {
+            if (isRaftLeader() && getState().term() == term) {
+                node.toFollower(term);
+            }
+        });
+    }
+
+    /** Passes leadership, if this member has it, to the responsive voter with the longest log. */
+    void transferLeadership(Runnable onFinished) {
+        Optional<Endpoint> successor = leadershipTerm == 0
+                ? Optional.empty()
+                : listResponsiveVoters().stream().max(Comparator.comparingLong(this::getMatchIndex));
+        if (successor.isEmpty()) {
+            onFinished.run();
+            return;
+        }
+        // MicroRaft rejects appends during a transfer and accepts them again if it fails.
+        endLeadership();
+        observeFuture(node.transferLeadership(successor.get()), _ -> {
+            stepDown();
+            onFinished.run();
+        });
+    }
+
+    /** Gives up leadership without a quorum or with a slow disk. */
+    void checkLeaderHealth() {
+        long nowNanos = local.getLoop().nanoTime();
+        // MicroRaft's own quorum check counts a learner's responses as a voter's.
+        if (isRaftLeader()
+                && hasLearner()
+                && listResponsiveVoters().size() + 1 < getState().leaderElectionQuorumSize()) {
+            stepDown();
+        } else if (leadershipTerm != 0 && local.getStore().isDiskSlow() && nowNanos >= nextTransferNanos) {
+            nextTransferNanos = nowNanos + MIN_TRANSFER_INTERVAL_NANOS;
+            transferLeadership(() -> {});
+        }
+    }
+
+    /** Takes a snapshot before the entry count asks for one, if the entries are large. */
+    void compactLog() {
+        // With snapshots closer than the entries that it retains, MicroRaft moves its log head back onto freed entries.
+        long entryCount = getState().lastApplied() - getState().log().snapshotIndex();
+        if (local.getStore().needsCompaction()
+                && entryCount > RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(local.getSnapshotEntryCount())) {
+            var _ = node.takeSnapshot();
+        }
+    }
+
+    void saveLog() {
+        local.getLoop()
+                .runGuarded(() -> local.getStore().saveLog(group, getState().log()));
+    }
+
+    void close() {
+        scheduler.close();
+        endLeadership();
+    }
+
+    List<Endpoint> listResponsiveVoters() {
+        return listOtherVoters().stream().filter(this::isResponsive).toList();
+    }
+
+    List<Endpoint> listOtherVoters() {
+        return getState().remoteVotingMembers().stream()
+                .map(Endpoint.class::cast)
+                .toList();
+    }
+
+    /** For a leader only, as are {@link #getSilenceNanos} and {@link #getMatchIndex}. */
+    boolean isResponsive(Endpoint follower) {
+        return getSilenceNanos(follower) < RaftScheduler.LEADER_TIMEOUT_NANOS;
+    }
+
+    long getSilenceNanos(Endpoint follower) {
+        return scheduler.getElapsedNanos(
+                getState().leaderState().getFollowerState(follower).responseTimestamp());
+    }
+
+    long getMatchIndex(Endpoint follower) {
+        return getState().leaderState().getFollowerState(follower).matchIndex();
+    }
+
+    boolean hasLeader() {
+        return isRaftLeader() || !node.isLeaderHeartbeatTimeoutElapsed();
+    }
+
+    boolean hasLearner() {
+        return getState().memberCount() > getState().votingMemberCount();
+    }
+
+    private boolean isRaftLeader() {
+        return getState().role() == RaftRole.LEADER;
+    }
+
+    /** Returns whether MicroRaft has stopped, which it does on applying this member's removal. */
+    boolean isTerminated() {
+        return node.getStatus() == RaftNodeStatus.TERMINATED;
+    }
+
+    int getLeadershipTerm() {
+        return leadershipTerm;
+    }
+
+    GroupId getGroup() {
+        return group;
+    }
+
+    RaftState getState() {
+        return node.state();
+    }
+
+    RaftScheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Ignores most calls, since {@link LogStore} reads what is unsaved from MicroRaft's log at each flush. */
+    private final class StoreAdapter implements RaftStore {
+        @Override
+        public void flush() {
+            saveLog();
+        }
+
+        @Override
+        public void truncateLogEntriesFrom(long index) {
+            local.getStore().truncateEntries(index);
+        }
+
+        @Override
+        public void truncateLogEntriesUntil(long index) {}
+
+        @Override
+        public void persistLogEntries(List<LogEntry> entries) {}
+
+        @Override
+        public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+        @Override
+        public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+        @Override
+        public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}
+
+        @Override
+        public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+        @Override
+        public void persistAndFlushTerm(RaftTermPersistentState term) {}
+    }
+}

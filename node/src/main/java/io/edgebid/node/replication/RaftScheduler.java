@@ -1,0 +1,115 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.node.platform.EventLoop;
+import io.microraft.RaftConfig;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.RaftStateSummaryPublishTask;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** Gives one MicroRaft node its executor, clock and timeouts. Its time is scaled, since it counts in whole seconds. */
+final class RaftScheduler implements RaftNodeExecutor, InstantSource {
+    static final long LEADER_TIMEOUT_NANOS = 300_000_000;
+    private static final long HEARTBEAT_PERIOD_NANOS = 100_000_000;
+    private static final long ELECTION_TIMEOUT_NANOS = 100_000_000;
+    private static final int TIME_SCALE = 10;
+    /** A longer gap between tasks means that this process was stalled, which says nothing about its peers. */
+    private static final long MAX_CLOCK_STEP_NANOS = HEARTBEAT_PERIOD_NANOS + 10_000_000;
+
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private long lastReadNanos;
+    /** MicroRaft treats time 0 as a leader heartbeat, and would refuse to vote until it timed out. */
+    private long runningNanos = LEADER_TIMEOUT_NANOS;
+
+    private boolean heartbeatRunning;
+    private boolean closed;
+
+    RaftScheduler(EventLoop loop, RandomGenerator random) {
+        this.loop = loop;
+        this.random = random;
+        this.lastReadNanos = loop.nanoTime();
+    }
+
+    static RaftConfig.RaftConfigBuilder configureTimeouts() {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(
+                        Duration.ofNanos(HEARTBEAT_PERIOD_NANOS * TIME_SCALE).toSeconds())
+                .setLeaderHeartbeatTimeoutSecs(
+                        Duration.ofNanos(LEADER_TIMEOUT_NANOS * TIME_SCALE).toSeconds())
+                .setLeaderElectionTimeoutMillis(
+                        Duration.ofNanos(ELECTION_TIMEOUT_NANOS * TIME_SCALE).toMillis());
+    }
+
+    /** Returns the source of election jitter, widened so that scaling leaves it at 100 ms. */
+    Random createElectionRandom() {
+        return new Random(0) {
+            @Override
+            public int nextInt(int bound) {
+                return random.nextInt(bound * TIME_SCALE);
+            }
+        };
+    }
+
+    /** Runs at once: MicroRaft calls this only from its API, which is only called from a task of the event loop. */
+    @Override
+    public void execute(Runnable task) {
+        if (!closed) {
+            advanceClock();
+            heartbeatRunning = task instanceof HeartbeatTask;
+            task.run();
+            heartbeatRunning = false;
+        }
+    }
+
+    @Override
+    public void submit(Runnable task) {
+        loop.execute(() -> execute(task));
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        if (task instanceof RaftStateSummaryPublishTask) {
+            return; // Nothing reads the periodic report.
+        }
+        long delayNanos = unit.toNanos(delay) / TIME_SCALE;
+        // Followers that joined together would otherwise detect a failure together and split the vote.
+        long jitterNanos = task instanceof HeartbeatTask ? random.nextLong(delayNanos / 5) : 0;
+        loop.schedule(delayNanos - jitterNanos, () -> execute(task));
+    }
+
+    private void advanceClock() {
+        long nowNanos = loop.nanoTime();
+        runningNanos += Math.min(nowNanos - lastReadNanos, MAX_CLOCK_STEP_NANOS);
+        lastReadNanos = nowNanos;
+    }
+
+    @Override
+    public long millis() {
+        return runningNanos / (1_000_000 / TIME_SCALE);
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.ofEpochMilli(millis());
+    }
+
+    /** Returns how long this process has run since {@link #millis} returned {@code timestampMillis}. */
+    long getElapsedNanos(long timestampMillis) {
+        return TimeUnit.MILLISECONDS.toNanos(millis() - timestampMillis) / TIME_SCALE;
+    }
+
+    boolean isHeartbeatRunning() {
+        return heartbeatRunning;
+    }
+
+    /** Drops all pending and future tasks. */
+    void close() {
+        closed = true;
+    }
+}

@@ -1,0 +1,94 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.node.proto.RaftPacket;
+import io.edgebid.node.proto.ReplicationMessage;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** Carries one member's Raft messages, and corrects MicroRaft's handling of some. See journal/raft-library.md. */
+final class RaftTransport implements Transport {
+    private final LocalNode local;
+    private final RaftMember member;
+
+    RaftTransport(LocalNode local, RaftMember member) {
+        this.local = local;
+        this.member = member;
+    }
+
+    @Override
+    public void send(@Nullable RaftEndpoint target, RaftMessage message) {
+        // The target is null if a snapshot completes while no leader is known.
+        if (!(target instanceof Endpoint recipient) || isRedundant(message)) {
+            return;
+        }
+        RaftPacket.Builder packet =
+                PacketCodec.encodeMessage(message, local.getLoop().nanoTime());
+        if (message instanceof AppendEntriesSuccessResponse) {
+            // MicroRaft does not flush entries that it already holds, and a snapshot is saved only once installed.
+            member.saveLog();
+        } else if (message instanceof AppendEntriesFailureResponse) {
+            packet.setCommitIndex(member.getState().commitIndex());
+        }
+        local.sendMessage(recipient, ReplicationMessage.newBuilder().setRaft(packet));
+    }
+
+    private boolean isRedundant(RaftMessage message) {
+        return switch (message) {
+            // With no sequence number it has only the commit index, which the next append or heartbeat also has.
+            case AppendEntriesRequest request ->
+                request.getFlowControlSequenceNumber() == 0
+                        && !member.getScheduler().isHeartbeatRunning();
+            case InstallSnapshotRequest request -> !request.isSenderLeader();
+            default -> false;
+        };
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    static void deliverPacket(RaftNodeImpl node, Endpoint sender, RaftPacket packet, long nowNanos) {
+        RaftState state = node.state();
+        // MicroRaft ignores the term of a rejected pre-vote, which can leave two survivors without a leader for good.
+        if (packet.getType() == RaftPacket.Type.PRE_VOTE_RESPONSE && packet.getTerm() > state.term() + 1) {
+            node.toFollower(packet.getTerm());
+        }
+        RaftPacket corrected = switch (packet.getType()) {
+            case APPEND_FAILURE -> rewindNextIndex(state, sender, packet);
+            case SNAPSHOT_REQUEST -> replaceObsoleteSnapshot(state, packet);
+            default -> packet;
+        };
+        node.handle(PacketCodec.decodeMessage(sender, corrected, nowNanos));
+    }
+
+    /** Continues from the follower's commit index, where MicroRaft would go back one entry per round trip. */
+    private static RaftPacket rewindNextIndex(RaftState state, Endpoint sender, RaftPacket failure) {
+        LeaderState leader = state.leaderState();
+        FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(sender);
+        if (follower == null || failure.getTerm() != state.term() || failure.getLogIndex() != follower.nextIndex()) {
+            return failure;
+        }
+        // MicroRaft subtracts one more when it handles the failure.
+        follower.nextIndex(
+                Math.min(follower.nextIndex(), Math.max(failure.getCommitIndex(), follower.matchIndex()) + 2));
+        return failure.toBuilder().setLogIndex(follower.nextIndex()).build();
+    }
+
+    /** MicroRaft never answers a snapshot below its commit index. It answers an empty append with that index. */
+    private static RaftPacket replaceObsoleteSnapshot(RaftState state, RaftPacket request) {
+        return request.getLogIndex() < state.commitIndex()
+                ? request.toBuilder().setType(RaftPacket.Type.APPEND_REQUEST).build()
+                : request;
+    }
+}

@@ -1,0 +1,232 @@
+package io.edgebid.node.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.Platform;
+import io.edgebid.node.proto.PeerStatus;
+import io.edgebid.node.proto.RaftPacket;
+import io.edgebid.node.proto.ReplicationMessage;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link ReplicatedLog} on MicroRaft. Deterministic, given its {@link Platform}. See docs/replication.md. */
+public final class SiteLog implements ReplicatedLog {
+    public static final int MAX_ENTRY_BYTES = 256 * 1024;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SiteLog.class);
+    private static final int SNAPSHOT_ENTRY_COUNT = 2048;
+    private static final long TICK_PERIOD_NANOS = 250_000_000;
+    private static final long STOP_TIMEOUT_NANOS = 400_000_000;
+
+    private final EventLoop platformLoop;
+    private final LocalNode local;
+    private final GuardedLoop loop;
+    private final PeerTable peers;
+    private final GroupRecovery recovery;
+    private @Nullable VoterReplacement replacement;
+    private boolean started;
+    private boolean tickScheduled;
+
+    public SiteLog(NodeId id, Site site, Platform platform, Replica replica) {
+        this(id, site, platform, replica, SNAPSHOT_ENTRY_COUNT);
+    }
+
+    SiteLog(NodeId id, Site site, Platform platform, Replica replica, int snapshotEntryCount) {
+        this.platformLoop = platform.loop();
+        this.local = new LocalNode(id, site, platform, replica, snapshotEntryCount);
+        this.loop = local.getLoop();
+        this.peers = new PeerTable(loop);
+        this.recovery = new GroupRecovery(local, peers);
+    }
+
+    @Override
+    public void start() {
+        loop.execute(() -> {
+            local.loadState();
+            started = true;
+            runTick();
+            if (!local.getVoters().contains(local.getId().index())) {
+                local.getVoters().forEach(node -> local.sendStatus(node, PeerStatus.Request.PROBE));
+            }
+        });
+    }
+
+    private void runTick() {
+        peers.expireStatuses();
+        local.leaveGroupIfExcluded();
+        recovery.searchForGroup();
+        RaftMember member = local.getMember();
+        if (member != null) {
+            member.checkLeaderHealth();
+            member.compactLog();
+        }
+        findReplacement().ifPresent(current -> {
+            current.contactStandbys();
+            current.advanceReplacement();
+        });
+        // An idle standby has no timer.
+        if (member != null || recovery.isSearching()) {
+            scheduleTick();
+        }
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled) {
+            tickScheduled = true;
+            loop.schedule(TICK_PERIOD_NANOS, () -> {
+                tickScheduled = false;
+                runTick();
+            });
+        }
+    }
+
+    /** Returns the current leadership's voter replacement, if this node leads. */
+    private Optional<VoterReplacement> findReplacement() {
+        if (replacement == null || !replacement.isCurrent()) {
+            RaftMember member = local.getMember();
+            replacement = member == null || member.getLeadershipTerm() == 0
+                    ? null
+                    : new VoterReplacement(local, member, peers);
+        }
+        return Optional.ofNullable(replacement);
+    }
+
+    @Override
+    public void receive(int node, ByteString bytes) {
+        loop.execute(() -> {
+            if (!started || !local.getOtherNodes().contains(node)) {
+                return;
+            }
+            try {
+                handleMessage(node, ReplicationMessage.parseFrom(bytes));
+            } catch (InvalidProtocolBufferException e) {
+                LOGGER.warn(
+                        "{} dropped a malformed replication message from node {}: {}",
+                        local.getId(),
+                        node,
+                        e.getMessage());
+            }
+        });
+    }
+
+    private void handleMessage(int node, ReplicationMessage message) {
+        Endpoint sender = new Endpoint(node, message.getSenderIncarnation());
+        boolean addressed =
+                message.getRecipientIncarnation() == local.getEndpoint().incarnation();
+        if (message.hasStatus()) {
+            handleStatus(sender, message.getStatus(), addressed);
+        } else if (message.hasRaft() && addressed) {
+            handlePacket(sender, message.getRaft());
+        }
+        if (addressed) {
+            scheduleTick();
+        }
+    }
+
+    private void handlePacket(Endpoint sender, RaftPacket packet) {
+        if (local.getMember() == null) {
+            local.joinGroup(packet.getGroup(), sender);
+        }
+        RaftMember member = local.getMember();
+        if (member != null && member.getGroup().equals(packet.getGroup())) {
+            member.receivePacket(sender, packet);
+            if (member.hasLearner()) {
+                findReplacement().ifPresent(VoterReplacement::advanceReplacement);
+            }
+        }
+    }
+
+    /** Acts only on a status {@code addressed} to this incarnation, since any other may be arbitrarily old. */
+    private void handleStatus(Endpoint sender, PeerStatus status, boolean addressed) {
+        local.recordCommitPoint(status.getCommitPoint());
+        if (addressed) {
+            peers.expireStatuses();
+            peers.recordStatus(sender, status);
+            switch (status.getRequest()) {
+                case ACCEPT_FENCE -> recovery.handleFence(status.getFence());
+                case FORCE_RECOVERY -> recovery.permitForcedRecovery();
+                case NONE, PROBE, UNRECOGNIZED -> {}
+            }
+            recovery.advanceRecovery();
+            findReplacement().ifPresent(VoterReplacement::advanceReplacement);
+        }
+        local.leaveGroupIfExcluded();
+        if (status.getRequest() != PeerStatus.Request.NONE) {
+            boolean needsStatus =
+                    !addressed && (recovery.isSearching() || findReplacement().isPresent());
+            local.sendStatus(sender, needsStatus ? PeerStatus.Request.PROBE : PeerStatus.Request.NONE);
+        }
+    }
+
+    @Override
+    public void append(ByteString entry, Runnable onCommitted) {
+        if (entry.size() > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException(
+                    "entry must be at most " + MAX_ENTRY_BYTES + " bytes, got " + entry.size());
+        }
+        RaftMember member = local.getMember();
+        if (member != null) {
+            member.appendEntry(entry, onCommitted);
+        }
+    }
+
+    @Override
+    public void confirmLeadership(Runnable onConfirmed) {
+        RaftMember member = local.getMember();
+        if (member != null) {
+            member.confirmLeadership(onConfirmed);
+        }
+    }
+
+    @Override
+    public List<Integer> getVoters() {
+        return local.getVoters();
+    }
+
+    @Override
+    public boolean isVoter() {
+        return local.getMember() != null
+                && local.getStore()
+                        .getPosition()
+                        .getGroup()
+                        .equals(local.getCommitPoint().getPosition().getGroup())
+                && local.getCommitPoint()
+                        .getMembership()
+                        .getVotersList()
+                        .contains(local.getEndpoint().encode());
+    }
+
+    @Override
+    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+        loop.execute(new ForcedRecovery(local, peers, recovery, onResult)::pollSite);
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        AtomicBoolean finished = new AtomicBoolean();
+        Runnable finishStop = () -> {
+            if (!finished.getAndSet(true)) {
+                loop.runGuarded(local::leaveGroup);
+                loop.stop();
+                onStopped.run();
+            }
+        };
+        platformLoop.schedule(STOP_TIMEOUT_NANOS, finishStop);
+        loop.execute(() -> {
+            RaftMember member = local.getMember();
+            if (member == null) {
+                platformLoop.execute(finishStop);
+            } else {
+                member.transferLeadership(() -> platformLoop.execute(finishStop));
+            }
+        });
+    }
+}

@@ -1,0 +1,147 @@
+package io.edgebid.node.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.edgebid.node.platform.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/** A file of checksummed records that is replaced atomically and then appended to. See docs/replication.md. */
+public final class WriteAheadLog implements AutoCloseable {
+    private static final int MAGIC = 0x4542574c; // "EBWL"
+    private static final int VERSION = 1;
+    private static final int FILE_HEADER_BYTES = 16;
+    private static final int RECORD_HEADER_BYTES = 12;
+    private static final int MIN_PREALLOCATION_BYTES = 8 * 1024;
+    private static final int MAX_PREALLOCATION_BYTES = 1024 * 1024;
+
+    private final Disk.File file;
+    private long endOffset = FILE_HEADER_BYTES;
+    private long fileSize;
+
+    private WriteAheadLog(Disk.File file) {
+        this.file = file;
+    }
+
+    /** Durably replaces the file {@code name}. A crash leaves either the old file or all of {@code records}. */
+    public static WriteAheadLog replaceFile(Disk disk, String name, List<? extends MessageLite> records)
+            throws IOException {
+        String temporaryName = name + ".tmp";
+        WriteAheadLog log = new WriteAheadLog(disk.openFile(temporaryName));
+        try {
+            ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
+            header.putInt(MAGIC).putInt(VERSION).putInt(records.size());
+            header.putInt(computeChecksum(header, 0, header.position()));
+            log.file.truncate(0);
+            log.file.write(0, header.array());
+            for (MessageLite record : records) {
+                log.writeRecord(record, 0);
+            }
+            log.file.sync();
+            disk.renameFile(temporaryName, name);
+            disk.syncDirectory();
+            return log;
+        } catch (IOException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    /** Appends durably, with one write and one sync. After an exception the log must not be used again. */
+    public void appendRecord(MessageLite record) throws IOException {
+        // A sync that changes no file size needs no file system journal commit.
+        boolean fits = endOffset + RECORD_HEADER_BYTES + record.getSerializedSize() <= fileSize;
+        writeRecord(record, fits ? 0 : Math.clamp(endOffset, MIN_PREALLOCATION_BYTES, MAX_PREALLOCATION_BYTES));
+        file.sync();
+    }
+
+    private void writeRecord(MessageLite record, int paddingBytes) throws IOException {
+        int length = record.getSerializedSize();
+        byte[] data = new byte[RECORD_HEADER_BYTES + length + paddingBytes];
+        record.writeTo(CodedOutputStream.newInstance(data, RECORD_HEADER_BYTES, length));
+        ByteBuffer buffer = ByteBuffer.wrap(data);
+        buffer.putInt(RECORD_HEADER_BYTES + length).putInt(computeChecksum(buffer, RECORD_HEADER_BYTES, length));
+        buffer.putInt(computeChecksum(buffer, 0, buffer.position()) ^ (int) endOffset);
+        file.write(endOffset, data);
+        fileSize = Math.max(fileSize, endOffset + data.length);
+        endOffset += RECORD_HEADER_BYTES + length;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    /**
+     * Returns the records of the file {@code name}, without a torn last append, or none if the file does not exist.
+     *
+     * @throws IOException also if the file is corrupt or has an unknown version
+     */
+    public static List<ByteString> readRecords(Disk disk, String name) throws IOException {
+        if (!disk.listFiles().contains(name)) {
+            return List.of();
+        }
+        try (Disk.File file = disk.openFile(name)) {
+            // A killed process can leave data in the page cache, and the caller relies on what it reads.
+            file.sync();
+            disk.syncDirectory();
+            return parseRecords(ByteBuffer.wrap(file.readAll()), name);
+        }
+    }
+
+    private static List<ByteString> parseRecords(ByteBuffer data, String name) throws IOException {
+        if (data.limit() < FILE_HEADER_BYTES || data.getInt(0) != MAGIC) {
+            throw createCorruptionError(name, 0);
+        }
+        if (data.getInt(4) != VERSION) {
+            throw new IOException(
+                    "file '%s' has format version %d, expected %d".formatted(name, data.getInt(4), VERSION));
+        }
+        if (data.getInt(12) != computeChecksum(data, 0, 12)) {
+            throw createCorruptionError(name, 0);
+        }
+        List<ByteString> records = new ArrayList<>();
+        int offset = FILE_HEADER_BYTES;
+        while (hasRecordHeader(data, offset)) {
+            int start = offset + RECORD_HEADER_BYTES;
+            int length = data.getInt(offset) - RECORD_HEADER_BYTES;
+            if (length > data.limit() - start || data.getInt(offset + 4) != computeChecksum(data, start, length)) {
+                break;
+            }
+            records.add(UnsafeByteOperations.unsafeWrap(data.slice(start, length)));
+            offset = start + length;
+        }
+        if (records.size() < data.getInt(8) || hasLaterRecord(data, offset)) {
+            throw createCorruptionError(name, offset);
+        }
+        return records;
+    }
+
+    /** An append starts after the previous sync, so a later record proves that this one was once complete. */
+    private static boolean hasLaterRecord(ByteBuffer data, int offset) {
+        int start = offset + (hasRecordHeader(data, offset) ? data.getInt(offset) : 1);
+        return IntStream.range(start, data.limit()).anyMatch(laterOffset -> hasRecordHeader(data, laterOffset));
+    }
+
+    private static boolean hasRecordHeader(ByteBuffer data, int offset) {
+        return offset <= data.limit() - RECORD_HEADER_BYTES
+                && data.getInt(offset) >= RECORD_HEADER_BYTES
+                && data.getInt(offset + 8) == (computeChecksum(data, offset, 8) ^ offset);
+    }
+
+    private static int computeChecksum(ByteBuffer data, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(data.slice(offset, length));
+        return (int) checksum.getValue();
+    }
+
+    private static IOException createCorruptionError(String name, int offset) {
+        return new IOException("file '%s' is corrupt at offset %d".formatted(name, offset));
+    }
+}

@@ -1,0 +1,126 @@
+package io.edgebid.node.replication;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalLong;
+
+/** A hash chain of entries that throws as soon as the log breaks its contract. */
+final class CheckedReplica implements Replica {
+    long term;
+    long groupEpoch;
+    int entryCount;
+    boolean leading;
+    int inFlightCount;
+    /** How much later than the true append time the last entry's {@code appendedNanos} was. */
+    long lastAgeErrorNanos;
+
+    private final SimulatedSite site;
+    private final SimulatedNode node;
+    private long hash;
+    private int speculativeEntryCount;
+
+    CheckedReplica(SimulatedSite site, SimulatedNode node) {
+        this.site = site;
+        this.node = node;
+    }
+
+    private static void requireThat(boolean condition, String violation) {
+        if (!condition) {
+            throw new AssertionError(violation);
+        }
+    }
+
+    void appendEntry(int paddingBytes, Runnable onCommitted) {
+        int expectedCount = ++speculativeEntryCount;
+        ByteBuffer entry = ByteBuffer.allocate(16 + paddingBytes)
+                .putInt(expectedCount)
+                .putLong(site.nowNanos)
+                .putInt(node.index);
+        Arrays.fill(entry.array(), entry.position(), entry.limit(), (byte) 1);
+        inFlightCount++;
+        node.log.append(ByteString.copyFrom(entry.array()), () -> {
+            completeRequest();
+            requireThat(entryCount == expectedCount, "onCommitted does not directly follow the entry's application");
+            onCommitted.run();
+        });
+    }
+
+    void confirmLeadership(Runnable onConfirmed) {
+        long highestTerm = site.highestTerm;
+        inFlightCount++;
+        node.log.confirmLeadership(() -> {
+            completeRequest();
+            requireThat(term >= highestTerm, "a deposed leader was confirmed");
+            onConfirmed.run();
+        });
+    }
+
+    private void completeRequest() {
+        requireThat(leading, "callback after onLeadershipLost");
+        inFlightCount--;
+    }
+
+    @Override
+    public void applyEntry(ByteString entry, OptionalLong appendedNanos) {
+        ByteBuffer data = entry.asReadOnlyByteBuffer();
+        requireThat(data.getInt() == ++entryCount, "an append committed without its predecessor");
+        hash = hash * 1_000_003 + entry.hashCode();
+        requireThat(
+                site.committedHashes.getOrDefault(entryCount, hash) == hash, "a committed entry was lost or replaced");
+        // A recovery also applies entries that commit only if its group does.
+        if (appendedNanos.isPresent()) {
+            site.committedHashes.put(entryCount, hash);
+            lastAgeErrorNanos = appendedNanos.getAsLong() - node.clockOffsetNanos - data.getLong();
+            requireThat(lastAgeErrorNanos >= 0, "appendedNanos precedes the append");
+        }
+    }
+
+    @Override
+    public void applyNewTerm(long newGroupEpoch) {
+        requireThat(!leading, "new term before onLeadershipLost");
+        requireThat(newGroupEpoch >= groupEpoch, "groupEpoch decreased");
+        groupEpoch = newGroupEpoch;
+        term++;
+        hash++;
+    }
+
+    @Override
+    public ByteString takeSnapshot() {
+        ByteBuffer snapshot =
+                ByteBuffer.allocate(site.snapshotPaddingBytes + 28).position(site.snapshotPaddingBytes);
+        return ByteString.copyFrom(snapshot.putLong(term)
+                .putLong(groupEpoch)
+                .putLong(hash)
+                .putInt(entryCount)
+                .array());
+    }
+
+    @Override
+    public void installSnapshot(ByteString snapshot) {
+        requireThat(!leading, "snapshot before onLeadershipLost");
+        ByteBuffer data = snapshot.isEmpty()
+                ? ByteBuffer.allocate(28)
+                : snapshot.substring(site.snapshotPaddingBytes).asReadOnlyByteBuffer();
+        term = data.getLong();
+        groupEpoch = data.getLong();
+        hash = data.getLong();
+        entryCount = data.getInt();
+    }
+
+    @Override
+    public void onLeadershipGained() {
+        requireThat(!leading, "onLeadershipGained twice");
+        leading = true;
+        speculativeEntryCount = entryCount;
+        inFlightCount = 0;
+        site.highestTerm = Math.max(site.highestTerm, term);
+        site.leadershipCount++;
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        requireThat(leading, "onLeadershipLost without leadership");
+        leading = false;
+    }
+}

@@ -1,0 +1,166 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.node.storage.MemoryDisk;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One site on virtual time, with an unreliable network, and the history that its replicas must agree on. */
+final class SimulatedSite {
+    static final long MILLISECOND = 1_000_000;
+
+    final SplittableRandom random;
+    final Site site;
+    final List<SimulatedNode> nodes = new ArrayList<>();
+    /** The state hash after each committed entry, by entry count. */
+    final Map<Integer, Long> committedHashes = new HashMap<>();
+    /** Pairs of sender and recipient. */
+    final Set<List<Integer>> blockedLinks = new HashSet<>();
+
+    final int snapshotEntryCount;
+    int snapshotPaddingBytes;
+    double lossRate;
+    double duplicationRate;
+    double longDelayRate;
+    long highestTerm;
+    long leadershipCount;
+    long messageCount;
+    long syncCount;
+    long traceHash;
+    long nowNanos;
+    Throwable failure;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::sequence));
+    private long eventCount;
+
+    private record Event(long dueNanos, long sequence, Runnable action) {}
+
+    SimulatedSite(long seed, int nodeCount, int snapshotEntryCount) {
+        this.random = new SplittableRandom(seed);
+        this.snapshotEntryCount = snapshotEntryCount;
+        this.site = new Site(
+                "site",
+                "",
+                1000,
+                IntStream.range(0, nodeCount)
+                        .mapToObj(index -> new Machine(index, 1, 1))
+                        .toList());
+        for (int index = 0; index < nodeCount; index++) {
+            nodes.add(new SimulatedNode(this, index, new MemoryDisk()));
+        }
+    }
+
+    void schedule(long delayNanos, Runnable action) {
+        events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+    }
+
+    void sendFrame(int sender, int recipient, Frame frame, long departureDelayNanos) {
+        if (frame.getSerializedSize() > 1024 * 1024 || sender == recipient) {
+            throw new AssertionError(
+                    "frame of " + frame.getSerializedSize() + " bytes from " + sender + " to " + recipient);
+        }
+        messageCount++;
+        traceHash = traceHash * 31 + frame.getReplication().hashCode() + nowNanos;
+        if (blockedLinks.contains(List.of(sender, recipient)) || random.nextDouble() < lossRate) {
+            return;
+        }
+        do {
+            long delayNanos = random.nextLong(random.nextDouble() < longDelayRate ? 3000 * MILLISECOND : MILLISECOND);
+            schedule(
+                    departureDelayNanos + delayNanos,
+                    () -> nodes.get(recipient).log.receive(sender, frame.getReplication()));
+        } while (random.nextDouble() < duplicationRate);
+    }
+
+    void runFor(long durationMillis) {
+        long endNanos = nowNanos + durationMillis * MILLISECOND;
+        while (!events.isEmpty() && events.peek().dueNanos() <= endNanos) {
+            Event event = events.poll();
+            nowNanos = event.dueNanos();
+            event.action().run();
+            if (failure != null) {
+                throw new AssertionError("node failed at " + nowNanos / MILLISECOND + " ms", failure);
+            }
+        }
+        nowNanos = endNanos;
+    }
+
+    /** Returns the elapsed milliseconds. */
+    long runUntil(long timeoutMillis, BooleanSupplier condition) {
+        for (long elapsedMillis = 0; elapsedMillis <= timeoutMillis; elapsedMillis++) {
+            if (condition.getAsBoolean()) {
+                return elapsedMillis;
+            }
+            runFor(1);
+        }
+        throw new AssertionError("condition is false after " + timeoutMillis + " ms: " + nodes);
+    }
+
+    Optional<SimulatedNode> findLeader() {
+        return nodes.stream()
+                .filter(node -> node.alive && node.replica.leading && node.replica.term == highestTerm)
+                .findFirst();
+    }
+
+    SimulatedNode awaitLeader() {
+        runUntil(10_000, () -> findLeader().isPresent());
+        return findLeader().orElseThrow();
+    }
+
+    List<SimulatedNode> listFollowers() {
+        return nodes.stream()
+                .filter(node -> node.alive && node.log.isVoter() && !node.replica.leading)
+                .toList();
+    }
+
+    boolean hasAllVoters() {
+        return findLeader()
+                .filter(leader -> leader.log.getVoters().stream()
+                                .map(nodes::get)
+                                .filter(node -> node.alive && node.log.isVoter())
+                                .count()
+                        == site.listInitialVoters().size())
+                .isPresent();
+    }
+
+    /** Commits entries one at a time. Each replica checks that they extend the committed history. */
+    void commitEntries(int entryCount, int paddingBytes) {
+        for (int index = 0; index < entryCount; index++) {
+            SimulatedNode leader = awaitLeader();
+            AtomicBoolean committed = new AtomicBoolean();
+            leader.replica.appendEntry(paddingBytes, () -> committed.set(true));
+            runUntil(1000, committed::get);
+        }
+    }
+
+    SimulatedNode restartNode(int index) {
+        return restartNode(index, nodes.get(index).disk);
+    }
+
+    SimulatedNode restartNode(int index, MemoryDisk disk) {
+        nodes.get(index).crash();
+        nodes.set(index, new SimulatedNode(this, index, disk));
+        return nodes.get(index);
+    }
+
+    void isolateNode(int index) {
+        for (int other = 0; other < nodes.size(); other++) {
+            blockedLinks.add(List.of(index, other));
+            blockedLinks.add(List.of(other, index));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.edgebid.node.replication;
+
+import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Site;
+import io.edgebid.node.storage.MemoryDisk;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random faults under load. The properties {@code firstSeed} and {@code seedCount} select the runs. */
+class SiteLogFaultTest {
+    private static final int[] NODE_COUNTS = {1, 2, 3, 3, 3, 4, 5, 5, 7};
+
+    private SimulatedSite site;
+    private SplittableRandom random;
+    private MemoryDisk[] backups;
+
+    static LongStream generateSeeds() {
+        long firstSeed = Long.getLong("firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 200));
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void keepsCommittedEntriesAndRecoversAfterHealing(long seed) {
+        random = new SplittableRandom(seed);
+        site = new SimulatedSite(
+                random.nextLong(), NODE_COUNTS[random.nextInt(NODE_COUNTS.length)], 4 << random.nextInt(8));
+        backups = site.nodes.stream().map(_ -> new MemoryDisk()).toArray(MemoryDisk[]::new);
+        generateLoad((20L << random.nextInt(6)) * MILLISECOND);
+        for (int round = 0; round < 3; round++) {
+            injectFaults();
+            healFaults();
+            int committedCount = site.committedHashes.size();
+            site.commitEntries(1, 0);
+            assertThat(site.committedHashes).hasSizeGreaterThan(committedCount);
+        }
+    }
+
+    @Test
+    void repeatsTheSameTraceForTheSameSeed() {
+        for (long seed = 0; seed < 5; seed++) {
+            keepsCommittedEntriesAndRecoversAfterHealing(seed);
+            long expectedHash = site.traceHash;
+            keepsCommittedEntriesAndRecoversAfterHealing(seed);
+            assertThat(site.traceHash).isEqualTo(expectedHash);
+        }
+    }
+
+    private void generateLoad(long maxGapNanos) {
+        for (SimulatedNode node : site.nodes) {
+            // One request stays free for commitEntries.
+            while (node.alive
+                    && node.replica.leading
+                    && node.replica.inFlightCount < ReplicatedLog.MAX_IN_FLIGHT_COUNT - 1
+                    && random.nextInt(3) > 0) {
+                if (random.nextInt(4) == 0) {
+                    node.replica.confirmLeadership(() -> {});
+                } else {
+                    node.replica.appendEntry(random.nextInt(600), () -> {});
+                }
+            }
+        }
+        site.schedule(random.nextLong(maxGapNanos), () -> generateLoad(maxGapNanos));
+    }
+
+    private void injectFaults() {
+        site.lossRate = drawRate(0.3);
+        site.duplicationRate = drawRate(0.2);
+        site.longDelayRate = drawRate(0.1);
+        int unreliableDiskIndex = random.nextInt(site.nodes.size());
+        int maxGapMillis = 100 << random.nextInt(7);
+        for (int step = 0; step < 25; step++) {
+            SimulatedNode node = site.nodes.get(random.nextInt(site.nodes.size()));
+            injectFault(random.nextInt(4) == 0 ? site.findLeader().orElse(node) : node, unreliableDiskIndex);
+            site.runFor(random.nextInt(maxGapMillis));
+        }
+    }
+
+    private double drawRate(double maxRate) {
+        return random.nextBoolean() ? 0 : random.nextDouble(maxRate);
+    }
+
+    private void injectFault(SimulatedNode node, int unreliableDiskIndex) {
+        Consumer<SimulatedNode> restart = target -> restartNode(target, target.index == unreliableDiskIndex);
+        switch (random.nextInt(16)) {
+            case 0 -> node.crash();
+            case 1 -> node.crashCountdown = random.nextInt(1, 100);
+            case 2, 3 -> restart.accept(node);
+            case 4 ->
+                List.copyOf(site.nodes).stream()
+                        .filter(_ -> random.nextInt(4) > 0)
+                        .forEach(restart);
+            case 5 -> node.pause(random.nextLong(random.nextBoolean() ? 600 : 8000) * MILLISECOND);
+            case 6 -> site.isolateNode(node.index);
+            case 7 -> site.blockedLinks.add(List.of(node.index, random.nextInt(site.nodes.size())));
+            case 8 ->
+                backups[unreliableDiskIndex] =
+                        site.nodes.get(unreliableDiskIndex).disk.copyFiles();
+            case 9 -> node.syncNanos = random.nextLong(300 * MILLISECOND);
+            case 10, 11, 12 -> site.blockedLinks.clear();
+            default ->
+                List.copyOf(site.nodes).stream().filter(target -> !target.alive).forEach(restart);
+        }
+    }
+
+    private void restartNode(SimulatedNode node, boolean diskUnreliable) {
+        assertThat(node.diskError).isNull();
+        MemoryDisk disk = node.disk;
+        if (diskUnreliable && site.nodes.size() >= Site.VOTER_COUNT) {
+            disk = random.nextBoolean() ? new MemoryDisk() : backups[node.index].copyFiles();
+        }
+        SimulatedNode restarted = site.restartNode(node.index, disk);
+        restarted.crashCountdown = random.nextInt(4) == 0 ? random.nextInt(1, 150) : 0;
+        restarted.syncNanos = random.nextLong(random.nextInt(4) == 0 ? 30 * MILLISECOND : MILLISECOND);
+    }
+
+    private void healFaults() {
+        site.blockedLinks.clear();
+        site.lossRate = 0;
+        site.longDelayRate = 0;
+        for (SimulatedNode node : List.copyOf(site.nodes)) {
+            assertThat(node.diskError).isNull();
+            node.crashCountdown = 0;
+            node.syncNanos = 0;
+            if (!node.alive) {
+                site.restartNode(node.index);
+            }
+        }
+        site.runUntil(60_000, () -> site.nodes.stream().allMatch(node -> node.getBusyNanos() == 0));
+        site.runFor(10_000);
+        assertThat(site.nodes).allMatch(node -> node.alive);
+        assertThat(site.hasAllVoters())
+                .as("all voters restored: %s", site.nodes)
+                .isTrue();
+    }
+}
