@@ -1,7 +1,12 @@
 package io.edgebid.lab.cluster;
 
+import io.edgebid.api.json.Json;
+import io.edgebid.api.json.JsonFiles;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.node.config.SecretFiles;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +25,18 @@ public record ClusterManifest(String token, List<Node> nodes) {
         public NodeId toNodeId() {
             return new NodeId(site, machines.getFirst());
         }
+
+        Node withProcess(long newPid, Path newDataDirectory, List<String> newCommand) {
+            return new Node(site, machines, apiUrl, newPid, newDataDirectory.toString(), newCommand);
+        }
+    }
+
+    public static ClusterManifest read(Path directory) {
+        return JsonFiles.read(directory.resolve(FILE_NAME), ClusterManifest.class);
+    }
+
+    void write(Path directory) throws IOException {
+        SecretFiles.writeSecret(directory.resolve(FILE_NAME), Json.toPrettyText(this));
     }
 
     public List<String> listSites() {

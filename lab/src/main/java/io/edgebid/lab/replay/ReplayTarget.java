@@ -25,6 +25,14 @@ public interface ReplayTarget {
     /** Copies the disks of running {@code nodes} for {@link ProcessFault#RESTART_STALE}. */
     void saveDisks(List<NodeId> nodes, Runnable onSaved);
 
+    /** Called once, after {@link #saveDisks} and before the scenario's clock starts. */
+    default void prepareTimedEvents(Runnable onPrepared) {
+        onPrepared.run();
+    }
+
+    /** Reports how long after it was due a timed request was sent. */
+    default void recordSendLag(long lagUs) {}
+
     /**
      * Applies {@code fault} to {@code nodes}, which belong to one site. The replay only kills live nodes (paused or
      * not), pauses running ones, resumes paused ones and restarts dead ones.

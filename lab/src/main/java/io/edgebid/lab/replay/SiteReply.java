@@ -3,7 +3,10 @@ package io.edgebid.lab.replay;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ShedAnswer;
+import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RequestOutcome;
 
 /** What the client returned for a {@link SiteRequest}. */
 public sealed interface SiteReply {
@@ -15,4 +18,21 @@ public sealed interface SiteReply {
 
     /** An error, or a timeout with an unknown outcome. */
     record Failure(Problem problem) implements SiteReply {}
+
+    default HistoryLine.Answer toHistoryAnswer(long answeredUs) {
+        return switch (this) {
+            case Placement(PlacementAnswer answer) -> HistoryLine.Answer.of(answeredUs, answer);
+            case Shed _ -> HistoryLine.Answer.of(answeredUs, RequestOutcome.OK, null);
+            case Cancellation(TaskStatus status) -> {
+                boolean completed = status.state() == TaskState.COMPLETED;
+                yield HistoryLine.Answer.of(
+                        answeredUs, completed ? RequestOutcome.COMPLETED : RequestOutcome.CANCELLED, null);
+            }
+            case Failure(Problem problem) -> {
+                // Only a client error is certain to have changed nothing.
+                RequestOutcome outcome = problem.status() < 500 ? RequestOutcome.REFUSED : RequestOutcome.UNKNOWN;
+                yield HistoryLine.Answer.of(answeredUs, outcome, problem.type());
+            }
+        };
+    }
 }

@@ -1,0 +1,83 @@
+package io.edgebid.lab.replay;
+
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.scenario.Scenario.PinnedSubmit;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Submits the preload in a closed loop, with a few open requests per site. */
+final class Preloader {
+    private static final int OPEN_REQUESTS_PER_SITE = 4;
+    private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final long RETRY_DELAY_US = 500_000;
+
+    private final ReplayTarget target;
+    private final List<PinnedSubmit> preload;
+    private final Supplier<String> idempotencyKeys;
+    private final Consumer<Collection<HistoryLine>> onFinished;
+    private final Map<Integer, HistoryLine> linesByIndex = new TreeMap<>();
+
+    Preloader(
+            ReplayTarget target,
+            List<PinnedSubmit> preload,
+            Supplier<String> idempotencyKeys,
+            Consumer<Collection<HistoryLine>> onFinished) {
+        this.target = target;
+        this.preload = preload;
+        this.idempotencyKeys = idempotencyKeys;
+        this.onFinished = onFinished;
+    }
+
+    void start() {
+        if (preload.isEmpty()) {
+            onFinished.accept(List.of());
+        }
+        Map<String, Queue<Integer>> indexesBySite = new LinkedHashMap<>();
+        for (int index = 0; index < preload.size(); index++) {
+            indexesBySite
+                    .computeIfAbsent(preload.get(index).event().site(), _ -> new ArrayDeque<>())
+                    .add(index);
+        }
+        for (int count = 0; count < OPEN_REQUESTS_PER_SITE; count++) {
+            indexesBySite.values().forEach(this::submitNext);
+        }
+    }
+
+    private void submitNext(Queue<Integer> indexes) {
+        if (!indexes.isEmpty()) {
+            submitTask(new Submission(indexes.remove(), target.getTimeUs(), indexes), idempotencyKeys.get(), 1);
+        }
+    }
+
+    private void submitTask(Submission submission, String idempotencyKey, int attemptCount) {
+        PinnedSubmit task = preload.get(submission.index());
+        target.sendRequest(task.event().site(), new SiteRequest.Submit(task.toSubmission()), idempotencyKey, reply -> {
+            HistoryLine.Answer answer = reply.toHistoryAnswer(target.getTimeUs());
+            if (answer.isPlaced()) {
+                linesByIndex.put(
+                        submission.index(), HistoryLine.ofRequest(task.event(), submission.scheduledUs(), answer));
+                if (linesByIndex.size() == preload.size()) {
+                    onFinished.accept(linesByIndex.values());
+                }
+                submitNext(submission.remainingIndexes());
+            } else if (attemptCount < MAX_ATTEMPT_COUNT) {
+                // A refusal is stored under its key; an unknown outcome needs the same key to be resolved.
+                String nextKey = answer.isDefinite() ? idempotencyKeys.get() : idempotencyKey;
+                target.scheduleAt(
+                        target.getTimeUs() + RETRY_DELAY_US, () -> submitTask(submission, nextKey, attemptCount + 1));
+            } else {
+                throw new IllegalStateException("site %s did not start preload task %s in %d attempts: %s"
+                        .formatted(task.event().site(), task.event().task(), attemptCount, reply));
+            }
+        });
+    }
+
+    private record Submission(int index, long scheduledUs, Queue<Integer> remainingIndexes) {}
+}
