@@ -14,6 +14,7 @@ public enum ProblemType {
     RECOVERY_REFUSED(409, "Recovery refused"),
     BODY_TOO_LARGE(413, "Request body too large"),
     IDEMPOTENCY_KEY_REUSED(422, "Idempotency key reused for a different request"),
+    TOO_MANY_REQUESTS(429, "Too many pipelined requests"),
     INTERNAL_ERROR(500, "Internal error"),
     UNAVAILABLE(503, "Site unavailable"),
     TOO_MANY_CONNECTIONS(503, "Too many connections");

@@ -1,0 +1,244 @@
+package io.edgebid.node.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.edgebid.api.Problem;
+import io.edgebid.api.ProblemType;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives the requests of one connection. It checks the token, the route and the size before it stores any of a
+ * body, which Netty's aggregator cannot do.
+ */
+final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
+    static final int MAX_PIPELINED_REQUEST_COUNT = 128;
+    private static final HttpDecoderConfig DECODER_CONFIG =
+            new HttpDecoderConfig().setMaxInitialLineLength(4 << 10).setMaxHeaderSize(8 << 10);
+    private static final Logger LOG = LoggerFactory.getLogger(ApiConnection.class);
+
+    private record PartialRequest(
+            HttpRequest head, QueryStringDecoder target, String encodedId, Route route, ByteArrayOutputStream body) {}
+
+    private final ApiServer server;
+    private final Channel channel;
+    private final Router router;
+    private final Duration requestTimeout;
+    private final ResponseQueue responses;
+
+    /** Null between requests, and while the body of a rejected request is discarded. */
+    private @Nullable PartialRequest partialRequest;
+
+    private @Nullable Future<?> requestTimer;
+    private boolean receivingRequest;
+    /** The last response is queued, so further input is discarded. */
+    private boolean closing;
+
+    ApiConnection(ApiServer server, Channel channel, Router router, ApiServer.Limits limits) {
+        super(HttpObject.class);
+        this.server = server;
+        this.channel = channel;
+        this.router = router;
+        this.requestTimeout = limits.requestTimeout();
+        this.responses = new ResponseQueue(channel, server::isLeader);
+        channel.pipeline()
+                .addLast(
+                        new ReadTimeoutHandler(limits.idleTimeout().toNanos(), NANOSECONDS),
+                        new RequestDecoder(),
+                        new HttpResponseEncoder(),
+                        this);
+    }
+
+    /** Closes the connection at once, after sending {@code problem} if no other response is due. */
+    void abortConnection(Problem problem) {
+        sendLastResponse(problem);
+        var _ = channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (closing) {
+            return;
+        }
+        if (message.decoderResult().isFailure()) {
+            sendLastResponse(ProblemType.INVALID_REQUEST.createProblem(
+                    "malformed HTTP request: " + message.decoderResult().cause().getMessage()));
+        } else if (message instanceof HttpRequest head) {
+            receiveHead(head);
+        } else if (message instanceof HttpContent content) {
+            receiveContent(content.content());
+            if (content instanceof LastHttpContent) {
+                finishRequest();
+            }
+        }
+    }
+
+    /** Starts the timer only when a read ends inside a request, so that the usual request needs none. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (receivingRequest && requestTimer == null) {
+            Problem problem = ProblemType.REQUEST_TIMEOUT.createProblem(
+                    "a request must arrive completely within " + requestTimeout.toMillis() + " ms");
+            requestTimer =
+                    context.executor().schedule(() -> abortConnection(problem), requestTimeout.toNanos(), NANOSECONDS);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        cancelRequestTimer();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {
+            LOG.warn("Closing the API connection from {}", channel.remoteAddress(), cause);
+        }
+        var _ = context.close();
+    }
+
+    private void receiveHead(HttpRequest head) {
+        QueryStringDecoder target = new QueryStringDecoder(head.uri());
+        Router.Match match = router.matchPath(target.rawPath());
+        Route route = match.routesByMethod().get(head.method());
+        boolean authenticated =
+                server.authenticateRequest(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        if (responses.size() >= MAX_PIPELINED_REQUEST_COUNT) {
+            sendLastResponse(ProblemType.TOO_MANY_REQUESTS.createProblem(
+                    "a connection may have at most " + MAX_PIPELINED_REQUEST_COUNT + " unanswered requests"));
+        } else if (!authenticated && (route == null || route.tokenRequired())) {
+            Problem problem = ProblemType.UNAUTHORIZED.createProblem(
+                    "expected the header 'Authorization: Bearer TOKEN' with the site's API token");
+            rejectRequest(
+                    head,
+                    responder -> responder
+                            .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer")
+                            .sendProblem(problem));
+        } else if (match.routesByMethod().isEmpty()) {
+            Problem problem = ProblemType.ROUTE_NOT_FOUND.createProblem("no route matches " + target.rawPath());
+            rejectRequest(head, responder -> responder.sendProblem(problem));
+        } else if (route == null) {
+            String methods = match.routesByMethod().keySet().stream()
+                    .map(HttpMethod::name)
+                    .collect(Collectors.joining(", "));
+            Problem problem =
+                    ProblemType.METHOD_NOT_ALLOWED.createProblem("expected " + methods + ", got " + head.method());
+            rejectRequest(
+                    head,
+                    responder ->
+                            responder.withHeader(HttpHeaderNames.ALLOW, methods).sendProblem(problem));
+        } else if (HttpUtil.getContentLength(head, 0L) > route.maxBodyBytes()) {
+            rejectOversizedBody(head, route);
+        } else {
+            partialRequest = new PartialRequest(head, target, match.encodedId(), route, new ByteArrayOutputStream(0));
+            // Behind pipelined requests it would be out of order; the client then sends the body after a delay.
+            if (HttpUtil.is100ContinueExpected(head) && responses.size() == 0) {
+                var _ = channel.writeAndFlush(
+                        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        }
+    }
+
+    private void receiveContent(ByteBuf content) {
+        PartialRequest request = partialRequest;
+        if (request == null) {
+            return;
+        }
+        if (request.body().size() + content.readableBytes() > request.route().maxBodyBytes()) {
+            partialRequest = null;
+            rejectOversizedBody(request.head(), request.route());
+        } else {
+            request.body().writeBytes(ByteBufUtil.getBytes(content));
+        }
+    }
+
+    private void finishRequest() {
+        PartialRequest received = partialRequest;
+        partialRequest = null;
+        receivingRequest = false;
+        cancelRequestTimer();
+        if (received != null) {
+            ApiRequest request = new ApiRequest(
+                    received.head().headers(),
+                    received.target(),
+                    received.encodedId(),
+                    received.body().toByteArray());
+            addExchange(received.head(), responder -> received.route().handler().accept(request, responder));
+        }
+    }
+
+    private void rejectOversizedBody(HttpRequest head, Route route) {
+        Problem problem = ProblemType.BODY_TOO_LARGE.createProblem(
+                "the request body must be at most " + route.maxBodyBytes() + " bytes");
+        rejectRequest(head, responder -> responder.sendProblem(problem));
+    }
+
+    private void rejectRequest(HttpRequest head, Consumer<Responder> handler) {
+        if (HttpUtil.is100ContinueExpected(head)) {
+            // The body may or may not follow, so the start of the next request is unknown.
+            HttpUtil.setKeepAlive(head, false);
+        }
+        addExchange(head, handler);
+    }
+
+    private void sendLastResponse(Problem problem) {
+        HttpRequest placeholder = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+        HttpUtil.setKeepAlive(placeholder, false);
+        addExchange(placeholder, responder -> responder.sendProblem(problem));
+    }
+
+    private void addExchange(HttpRequest head, Consumer<Responder> handler) {
+        closing = !HttpUtil.isKeepAlive(head);
+        responses.addExchange(head, handler);
+    }
+
+    private void cancelRequestTimer() {
+        if (requestTimer != null) {
+            requestTimer.cancel(false);
+            requestTimer = null;
+        }
+    }
+
+    /** Reports the first bytes of a request, for which the decoder emits nothing until the headers are complete. */
+    private final class RequestDecoder extends HttpRequestDecoder {
+        RequestDecoder() {
+            super(DECODER_CONFIG);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf buffer, List<Object> messages) throws Exception {
+            receivingRequest = true;
+            super.decode(context, buffer, messages);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.edgebid.node.http;
+
+import io.edgebid.api.ApiException;
+import io.edgebid.api.ApiHeaders;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.ProblemType;
+import io.edgebid.api.json.Json;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** A completely received request. Its methods throw {@link ApiException} for invalid input. */
+final class ApiRequest {
+    private static final int MAX_AGE_MS = 2_000;
+
+    private final HttpHeaders headers;
+    private final QueryStringDecoder target;
+    private final String encodedId;
+    private final byte[] body;
+    private final long receivedNanos = System.nanoTime();
+
+    ApiRequest(HttpHeaders headers, QueryStringDecoder target, String encodedId, byte[] body) {
+        this.headers = headers;
+        this.target = target;
+        this.encodedId = encodedId;
+        this.body = body;
+    }
+
+    /** Returns the result of {@code parser}, whose argument errors are the client's and not the node's. */
+    static <T> T validateInput(Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (IllegalArgumentException e) {
+            throw createInputError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    static int parseInteger(String field, String text, int minimum, int maximum) {
+        try {
+            return ApiLimits.checkRange(field, Integer.parseInt(text), minimum, maximum);
+        } catch (IllegalArgumentException _) {
+            throw createInputError(
+                    field + " must be a whole number from " + minimum + " to " + maximum + ", got " + text);
+        }
+    }
+
+    String parseId() {
+        // Decoded as a path, in which a plus sign is not a space.
+        return validateInput(() -> ApiLimits.checkName("id", new QueryStringDecoder(encodedId).path()));
+    }
+
+    <T> T parseBody(Class<T> type) {
+        return validateInput(() -> Json.parse(body, type, "request body"));
+    }
+
+    Map<String, String> parseQuery(List<String> knownNames) {
+        Map<String, String> parameters = new HashMap<>();
+        validateInput(target::parameters).forEach((name, values) -> {
+            if (!knownNames.contains(name) || values.size() > 1) {
+                throw createInputError("unknown or repeated query parameter " + name + "; expected " + knownNames);
+            }
+            parameters.put(name, values.getFirst());
+        });
+        return parameters;
+    }
+
+    /** Returns an empty string if the client sent no key. */
+    String parseIdempotencyKey() {
+        String key = headers.get(ApiHeaders.IDEMPOTENCY_KEY);
+        return key == null ? "" : validateInput(() -> ApiLimits.checkIdempotencyKey(key));
+    }
+
+    /** Returns the age that the client states plus the time spent behind pipelined requests. */
+    long computeAgeNanos() {
+        String text = headers.get(ApiHeaders.REQUEST_AGE_MS);
+        int statedMs = text == null ? 0 : parseInteger(ApiHeaders.REQUEST_AGE_MS, text, 0, MAX_AGE_MS);
+        return TimeUnit.MILLISECONDS.toNanos(statedMs) + System.nanoTime() - receivedNanos;
+    }
+
+    private static ApiException createInputError(String detail) {
+        return new ApiException(ProblemType.INVALID_REQUEST.createProblem(detail));
+    }
+}

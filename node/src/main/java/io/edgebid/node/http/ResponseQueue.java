@@ -1,0 +1,83 @@
+package io.edgebid.node.http;
+
+import io.edgebid.api.ApiException;
+import io.edgebid.api.ApiHeaders;
+import io.edgebid.api.ProblemType;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the requests of one connection one at a time, as RFC 9112 requires of pipelined requests with side effects.
+ * Each starts once the previous response is written, so a client that does not read accumulates no responses.
+ */
+final class ResponseQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(ResponseQueue.class);
+    private static final AsciiString LEADER_HEADER = AsciiString.cached(ApiHeaders.LEADER);
+
+    private record Exchange(HttpRequest head, Consumer<Responder> handler) {}
+
+    private final Channel channel;
+    private final BooleanSupplier leadership;
+    private final Queue<Exchange> exchanges = new ArrayDeque<>(1);
+
+    ResponseQueue(Channel channel, BooleanSupplier leadership) {
+        this.channel = channel;
+        this.leadership = leadership;
+    }
+
+    int size() {
+        return exchanges.size();
+    }
+
+    void addExchange(HttpRequest head, Consumer<Responder> handler) {
+        exchanges.add(new Exchange(head, handler));
+        if (exchanges.size() == 1) {
+            startExchange(exchanges.element());
+        }
+    }
+
+    private void startExchange(Exchange exchange) {
+        Responder responder = response -> writeResponse(exchange.head(), response);
+        try {
+            exchange.handler().accept(responder);
+        } catch (ApiException e) {
+            responder.sendProblem(e.getProblem());
+        } catch (RuntimeException e) {
+            LOG.error("An API request failed", e);
+            responder.sendProblem(ProblemType.INTERNAL_ERROR.createProblem("the node's log has the cause"));
+        }
+    }
+
+    private void writeResponse(HttpRequest head, FullHttpResponse response) {
+        boolean keepAlive = HttpUtil.isKeepAlive(head);
+        HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
+        response.headers().add(LEADER_HEADER, String.valueOf(leadership.getAsBoolean()));
+        if (head.method().equals(HttpMethod.HEAD)) {
+            response.content().clear();
+        }
+        channel.writeAndFlush(response).addListener(write -> {
+            if (write.isSuccess() && keepAlive) {
+                exchanges.remove();
+                if (!exchanges.isEmpty()) {
+                    startExchange(exchanges.element());
+                }
+            } else if (write.isSuccess() && channel instanceof DuplexChannel socket) {
+                // Closing with unread input would reset the connection before the client has read the response.
+                var _ = socket.shutdownOutput();
+            } else {
+                var _ = channel.close();
+            }
+        });
+    }
+}

@@ -1,0 +1,101 @@
+package io.edgebid.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.edgebid.api.ApiHeaders;
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.api.json.Json;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.RequestError;
+import io.edgebid.core.proto.ShedResult;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
+import io.edgebid.node.runtime.NodeService;
+import io.edgebid.node.runtime.NodeStatus;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.function.Consumer;
+
+/**
+ * Sends requests through an in-memory server with fixed replies. A burst may be a node's first traffic, and would
+ * otherwise pay for class loading, Jackson's introspection and interpreted code (journal/http-server.md).
+ */
+final class WarmUp implements NodeService {
+    /** Above the 200 invocations at which HotSpot compiles a method, which it checks at every 128th. */
+    private static final int OFFLOAD_COUNT = 300;
+
+    private static final Answer PLACED = Answer.newBuilder()
+            .setOutcome(Outcome.OUTCOME_PLACED)
+            .setRttMs(1.25)
+            .build();
+    private static final Answer REFUSED = Answer.newBuilder()
+            .setOutcome(Outcome.OUTCOME_REFUSED)
+            .addCandidates(CandidateView.getDefaultInstance())
+            .build();
+
+    private WarmUp() {}
+
+    static void exerciseRequestPath() {
+        EmbeddedChannel channel = new EmbeddedChannel(new ApiServer("token", new WarmUp(), ApiServer.Limits.DEFAULT));
+        TaskSubmission task = new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1, 1, 1, 1, 1);
+        sendRequest(channel, "POST /v1/tasks", Json.toText(task), 200);
+        sendRequest(channel, "POST /v1/shed", "{\"task_count\":2}", 200);
+        sendRequest(channel, "DELETE /v1/tasks/task", "", 200);
+        sendRequest(channel, "GET /v1/site", "", 200);
+        sendRequest(channel, "GET /v1/holds", "", 503);
+        for (int index = 0; index < OFFLOAD_COUNT; index++) {
+            sendRequest(channel, "POST /v1/tasks/task/offload", "", 200);
+        }
+        channel.finishAndReleaseAll();
+    }
+
+    private static void sendRequest(EmbeddedChannel channel, String methodAndPath, String body, int expectedStatus) {
+        String request = String.join(
+                "\r\n",
+                methodAndPath + " HTTP/1.1",
+                "Authorization: Bearer token",
+                ApiHeaders.IDEMPOTENCY_KEY + ": key",
+                ApiHeaders.REQUEST_AGE_MS + ": 0",
+                "Content-Length: " + body.length(),
+                "",
+                body);
+        channel.writeInbound(channel.alloc().ioBuffer().writeBytes(request.getBytes(UTF_8)));
+        String response = ((ByteBuf) channel.outboundMessages().element()).toString(UTF_8);
+        channel.releaseOutbound();
+        if (!response.startsWith("HTTP/1.1 " + expectedStatus)) {
+            throw new IllegalStateException(
+                    "warm-up of " + methodAndPath + " expected status " + expectedStatus + ", got " + response);
+        }
+    }
+
+    @Override
+    public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
+        ClientReply.Builder reply = ClientReply.newBuilder();
+        switch (request.getOperationCase()) {
+            case SUBMIT -> reply.setAnswer(REFUSED);
+            case OFFLOAD_TASK_ID -> reply.setAnswer(PLACED);
+            case SHED_TASK_COUNT ->
+                reply.setShed(ShedResult.newBuilder().addResults(PLACED).addResults(REFUSED));
+            case CANCEL_TASK_ID -> reply.setTask(TaskView.getDefaultInstance());
+            case GET_SITE -> reply.setSite(SiteView.getDefaultInstance());
+            default -> reply.setError(RequestError.getDefaultInstance());
+        }
+        onReply.accept(reply.build());
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        return new NodeStatus(true, true, true);
+    }
+
+    @Override
+    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+        throw new UnsupportedOperationException("the warm-up does not request recovery");
+    }
+}
