@@ -160,6 +160,10 @@ final class LocalNode {
     }
 
     void sendMessage(Endpoint recipient, ReplicationMessage.Builder message) {
+        // A membership can list an earlier incarnation of this node, or a node that the site no longer declares.
+        if (!otherNodes.contains(recipient.node())) {
+            return;
+        }
         message.setSenderIncarnation(endpoint.incarnation()).setRecipientIncarnation(recipient.incarnation());
         Frame frame = Frame.newBuilder()
                 .setReplication(message.build().toByteString())

@@ -27,7 +27,7 @@ final class LogStore {
     private static final String LOG_FILE = "log";
     private static final String GROUP_FILE = "group";
     private static final long MIN_COMPACTION_BYTES = 4 * 1024 * 1024;
-    private static final long SLOW_SYNC_NANOS = 150_000_000;
+    private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
 
     private final Disk disk;

@@ -18,6 +18,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private static final int VERSION = 1;
     private static final int FILE_HEADER_BYTES = 16;
     private static final int RECORD_HEADER_BYTES = 12;
+    private static final int SECTOR_BYTES = 512;
     private static final int MIN_PREALLOCATION_BYTES = 8 * 1024;
     private static final int MAX_PREALLOCATION_BYTES = 1024 * 1024;
 
@@ -117,10 +118,25 @@ public final class WriteAheadLog implements AutoCloseable {
             records.add(UnsafeByteOperations.unsafeWrap(data.slice(start, length)));
             offset = start + length;
         }
-        if (records.size() < data.getInt(8) || hasLaterRecord(data, offset)) {
+        if (records.size() < data.getInt(8) || !isIncomplete(data, offset) || hasLaterRecord(data, offset)) {
             throw createCorruptionError(name, offset);
         }
         return records;
+    }
+
+    /** An interrupted append leaves the record cut short, or zeros at its end or in all of its part of a sector. */
+    private static boolean isIncomplete(ByteBuffer data, int offset) {
+        int end = offset + (hasRecordHeader(data, offset) ? data.getInt(offset) : RECORD_HEADER_BYTES);
+        if (end > data.limit() || data.get(end - 1) == 0) {
+            return true;
+        }
+        for (int sector = offset - offset % SECTOR_BYTES; sector < end; sector += SECTOR_BYTES) {
+            if (IntStream.range(Math.max(offset, sector), Math.min(end, sector + SECTOR_BYTES))
+                    .allMatch(index -> data.get(index) == 0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** An append starts after the previous sync, so a later record proves that this one was once complete. */

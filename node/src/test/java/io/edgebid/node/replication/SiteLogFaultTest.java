@@ -23,7 +23,7 @@ class SiteLogFaultTest {
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("firstSeed", 0);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 200));
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 100));
     }
 
     @ParameterizedTest

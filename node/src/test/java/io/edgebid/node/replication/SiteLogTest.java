@@ -1,0 +1,163 @@
+package io.edgebid.node.replication;
+
+import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.node.storage.MemoryDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One group of three nodes, on virtual time. */
+class SiteLogTest {
+    private final SimulatedSite site = new SimulatedSite(1, 3, 64);
+
+    private SimulatedNode awaitIdleLeader() {
+        site.commitEntries(3, 0);
+        site.runFor(1000);
+        return site.awaitLeader();
+    }
+
+    @Test
+    void commitsWithFourMessagesAndThreeSyncs() {
+        awaitIdleLeader();
+        site.messageCount = 0;
+        site.syncCount = 0;
+        site.commitEntries(50, 100);
+        assertThat(site.messageCount).isLessThanOrEqualTo(4 * 52);
+        assertThat(site.syncCount).isBetween(100L, 150L);
+    }
+
+    @Test
+    void sharesSyncsAmongConcurrentAppends() {
+        SimulatedNode leader = awaitIdleLeader();
+        site.syncCount = 0;
+        for (int index = 0; index < ReplicatedLog.MAX_IN_FLIGHT_COUNT; index++) {
+            leader.replica.appendEntry(0, () -> {});
+        }
+        site.runUntil(10, () -> leader.replica.inFlightCount == 0);
+        assertThat(site.syncCount).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void failsOverAfterLeaderCrash() {
+        awaitIdleLeader().crash();
+        site.runUntil(450, () -> site.findLeader().isPresent());
+        site.commitEntries(1, 0);
+        assertThat(site.awaitLeader().replica.entryCount).isEqualTo(4);
+    }
+
+    @Test
+    void keepsLeaderWhileFollowersOrAllNodesPause() {
+        awaitIdleLeader();
+        site.listFollowers().getFirst().pause(2000 * MILLISECOND);
+        site.runFor(3000);
+        site.nodes.forEach(node -> node.pause(2000 * MILLISECOND));
+        site.runFor(3000);
+        site.commitEntries(1, 0);
+        assertThat(site.leadershipCount).isOne();
+    }
+
+    @Test
+    void reportsAppendTimeOfEntryDeliveredLate() {
+        awaitIdleLeader();
+        SimulatedNode follower = site.listFollowers().getFirst();
+        site.isolateNode(follower.index);
+        site.commitEntries(1, 0);
+        site.runFor(2000);
+        site.blockedLinks.clear();
+        site.runUntil(1000, () -> follower.replica.entryCount == 4);
+        assertThat(follower.replica.lastAgeErrorNanos).isLessThan(MILLISECOND);
+    }
+
+    @Test
+    void transfersLeadershipOnStop() {
+        SimulatedNode leader = awaitIdleLeader();
+        AtomicBoolean stopped = new AtomicBoolean();
+        leader.log.stop(() -> stopped.set(true));
+        site.runUntil(20, () -> stopped.get() && site.findLeader().isPresent());
+        assertThat(site.awaitLeader()).isNotSameAs(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {220, 60_000})
+    void replacesLeaderWithSlowDisk(int syncMillis) {
+        SimulatedNode leader = awaitIdleLeader();
+        leader.syncNanos = syncMillis * MILLISECOND;
+        for (int index = 0; index < 3; index++) {
+            leader.replica.appendEntry(0, () -> {});
+            site.runFor(500);
+        }
+        assertThat(site.awaitLeader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void endsLeadershipWhenAppendIsRejected() {
+        SimulatedNode leader = awaitIdleLeader();
+        for (int index = 0; index < 2000; index++) {
+            leader.replica.appendEntry(0, () -> {});
+        }
+        site.runFor(1);
+        assertThat(leader.replica.leading).isFalse();
+        site.commitEntries(1, 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WRITE", "SYNC"})
+    void stopsWithoutAcknowledgingAfterDiskError(MemoryDisk.Operation failingOperation) {
+        SimulatedNode leader = awaitIdleLeader();
+        List<SimulatedNode> followers = site.listFollowers();
+        followers.forEach(follower -> follower.disk.setFaultHook((operation, _) -> {
+            if (operation == failingOperation) {
+                throw new IOException("No space left on device");
+            }
+        }));
+        leader.replica.appendEntry(0, () -> {});
+        site.runFor(2000);
+        assertThat(leader.replica.entryCount).isEqualTo(3);
+        assertThat(followers)
+                .allSatisfy(follower -> assertThat(follower.diskError)
+                        .hasMessage("cannot write the replicated log in memory: No space left on device"));
+    }
+
+    @Test
+    void stopsOnCorruptLog() throws IOException {
+        SimulatedNode leader = awaitIdleLeader();
+        leader.disk.openFile("log").write(20, new byte[] {1, 2, 3});
+        SimulatedNode restarted = site.restartNode(leader.index, leader.disk.copyFiles());
+        site.runFor(1000);
+        assertThat(restarted.diskError)
+                .hasMessage("cannot read the replicated log in memory: file 'log' is corrupt at offset 16");
+    }
+
+    @Test
+    void boundsLogFileAndTransfersLargeSnapshot() throws IOException {
+        site.snapshotPaddingBytes = 5 << 20;
+        SimulatedNode leader = awaitIdleLeader();
+        for (int index = 0; index < 5; index++) {
+            site.commitEntries(11, SiteLog.MAX_ENTRY_BYTES - 16);
+            site.runFor(500);
+            assertThat(leader.disk.openFile("log").readAll().length).isLessThan(12 << 20);
+        }
+        SimulatedNode restarted = site.restartNode(site.listFollowers().getFirst().index, new MemoryDisk());
+        site.runUntil(2000, restarted.log::isVoter);
+        assertThat(restarted.replica.entryCount).isEqualTo(58);
+    }
+
+    @Test
+    void rejectsOversizedEntryAndIgnoresMalformedMessage() {
+        SimulatedNode leader = awaitIdleLeader();
+        assertThatThrownBy(
+                        () -> leader.log.append(ByteString.copyFrom(new byte[SiteLog.MAX_ENTRY_BYTES + 1]), () -> {}))
+                .hasMessage("entry must be at most 262144 bytes, got 262145");
+        leader.log.receive((leader.index + 1) % 3, ByteString.copyFromUtf8("not protobuf"));
+        site.commitEntries(1, 0);
+        assertThat(leader.replica.leading).isTrue();
+    }
+}
