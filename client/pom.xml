@@ -15,5 +15,9 @@
       <groupId>io.edgebid</groupId>
       <artifactId>edgebid-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
   </dependencies>
 </project>

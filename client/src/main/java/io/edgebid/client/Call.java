@@ -1,0 +1,52 @@
+package io.edgebid.client;
+
+import io.edgebid.api.ApiHeaders;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** What every attempt of one API call has in common. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+record Call<T>(
+        HttpMethod method,
+        String target,
+        byte[] body,
+        String authorization,
+        String idempotencyKey,
+        Class<T> responseType,
+        Policy policy) {
+    /** How long and how often a call is attempted. */
+    enum Policy {
+        /** For requests that the leader serves, which are idempotent: repeated until just before 2 s. */
+        FAILOVER(1_980),
+        /** For routes that a node serves by itself: each node is tried at most once. */
+        EACH_NODE_ONCE(5_000),
+        /** For slow operations that must not run twice at once: the next node is tried only after a failure. */
+        SEQUENTIAL(30_000);
+
+        final long timeoutMs;
+
+        Policy(long timeoutMs) {
+            this.timeoutMs = timeoutMs;
+        }
+    }
+
+    FullHttpRequest createRequest(long ageMs) {
+        FullHttpRequest request =
+                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, target, Unpooled.wrappedBuffer(body));
+        request.headers()
+                .add(HttpHeaderNames.AUTHORIZATION, authorization)
+                .add(ApiHeaders.IDEMPOTENCY_KEY, idempotencyKey)
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        if (body.length > 0) {
+            request.headers().add(HttpHeaderNames.CONTENT_TYPE, "application/json");
+        }
+        if (ageMs > 0 && policy == Policy.FAILOVER) {
+            request.headers().add(ApiHeaders.REQUEST_AGE_MS, Long.toString(Math.min(ageMs, policy.timeoutMs)));
+        }
+        return request;
+    }
+}

@@ -1,0 +1,144 @@
+package io.edgebid.client;
+
+import io.edgebid.api.ApiHeaders;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.ChannelPool;
+import io.netty.channel.pool.FixedChannelPool;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.net.URI;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The keep-alive connections to one node, each with at most one request in flight. Confined to one event loop. */
+final class NodeConnections {
+    private static final int MAX_CONNECTION_COUNT = 8_192;
+    private static final int MAX_RESPONSE_BYTES = 256 << 20;
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+    record Response(int status, boolean leader, byte[] body) {}
+
+    private final URI url;
+    private final EventLoop loop;
+    private final ChannelPool pool;
+
+    NodeConnections(EventLoop loop, URI url) {
+        if (!"http".equalsIgnoreCase(url.getScheme())
+                || url.getHost() == null
+                || url.getPort() < 1
+                || url.getPort() > 65_535
+                || url.getPath().length() > 1) {
+            throw new IllegalArgumentException("a node's URL must have the form http://HOST:PORT, got " + url);
+        }
+        this.url = url;
+        this.loop = loop;
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .channelFactory(NioSocketChannel::new)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .remoteAddress(url.getHost(), url.getPort());
+        var initializer = new AbstractChannelPoolHandler() {
+            @Override
+            public void channelCreated(Channel channel) {
+                channel.pipeline()
+                        .addLast(
+                                new HttpClientCodec(),
+                                new HttpObjectAggregator(MAX_RESPONSE_BYTES),
+                                new ResponseHandler());
+            }
+        };
+        this.pool = new FixedChannelPool(bootstrap, initializer, MAX_CONNECTION_COUNT, /* maxPendingAcquires= */ 1);
+    }
+
+    URI getUrl() {
+        return url;
+    }
+
+    /** Creates the request once a connection is ready. Cancelling the result closes that connection. */
+    Future<Response> sendRequest(Supplier<FullHttpRequest> requestFactory) {
+        Promise<Response> response = loop.newPromise();
+        Future<Channel> acquisition = pool.acquire();
+        acquisition.addListener(_ -> {
+            if (!acquisition.isSuccess()) {
+                response.tryFailure(acquisition.cause());
+            } else if (response.isCancelled()) {
+                var _ = pool.release(acquisition.getNow());
+            } else {
+                Channel channel = acquisition.getNow();
+                channel.pipeline().get(ResponseHandler.class).expectResponse(channel, response);
+                FullHttpRequest request = requestFactory.get();
+                request.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
+                channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+            }
+        });
+        return response;
+    }
+
+    private final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+        private @Nullable Promise<Response> expectedResponse;
+
+        ResponseHandler() {
+            super(FullHttpResponse.class);
+        }
+
+        void expectResponse(Channel channel, Promise<Response> response) {
+            expectedResponse = response;
+            response.addListener(_ -> {
+                expectedResponse = null;
+                if (!response.isSuccess()) {
+                    var _ = channel.close();
+                }
+                // The pool discards a closed channel.
+                var _ = pool.release(channel);
+            });
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) throws IOException {
+            Promise<Response> response = expectedResponse;
+            if (response == null || message.decoderResult().isFailure()) {
+                throw new IOException("malformed, truncated or unsolicited HTTP response");
+            }
+            expectedResponse = null;
+            if (!HttpUtil.isKeepAlive(message)) {
+                var _ = context.close();
+            }
+            response.trySuccess(new Response(
+                    message.status().code(),
+                    Boolean.parseBoolean(message.headers().get(ApiHeaders.LEADER)),
+                    ByteBufUtil.getBytes(message.content())));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            if (expectedResponse != null) {
+                expectedResponse.tryFailure(new IOException("connection closed"));
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            var _ = context.close();
+            if (expectedResponse != null) {
+                expectedResponse.tryFailure(cause);
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.edgebid.client;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import io.edgebid.api.ApiException;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.HoldListing;
+import io.edgebid.api.NodeHealth;
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.RecoveryAnswer;
+import io.edgebid.api.ShedAnswer;
+import io.edgebid.api.ShedRequest;
+import io.edgebid.api.SiteStatus;
+import io.edgebid.api.TaskListing;
+import io.edgebid.api.TaskStatus;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.api.json.Json;
+import io.edgebid.client.Call.Policy;
+import io.edgebid.client.NodeConnections.Response;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.PromiseCombiner;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the API of one site through whichever of its nodes answers. Thread-safe.
+ *
+ * <p>A future fails with {@link ApiException}, except that a submission or an offload that no node answers within 2 s
+ * completes with the outcome {@code UNKNOWN}. To learn that outcome later, pass an idempotency key and repeat the
+ * call with it. Futures complete on a thread of the transport, which their callbacks must not block.
+ */
+public final class SiteClient {
+    private final EventLoop loop;
+    private final List<NodeConnections> nodes;
+    private final NodeSelector selector;
+    private final String authorization;
+    private final String keyPrefix = UUID.randomUUID() + "-";
+    private final AtomicLong keyCount = new AtomicLong();
+
+    public SiteClient(ClientTransport transport, List<URI> nodeUrls, String token) {
+        if (nodeUrls.isEmpty()) {
+            throw new IllegalArgumentException("nodeUrls must not be empty");
+        }
+        if (!token.matches("\\p{Print}+")) {
+            throw new IllegalArgumentException("the token must be one line of printable ASCII characters");
+        }
+        loop = transport.assignEventLoop();
+        nodes = nodeUrls.stream().map(url -> new NodeConnections(loop, url)).toList();
+        selector = new NodeSelector(nodes.size(), System.nanoTime());
+        authorization = "Bearer " + token;
+    }
+
+    /** Opens connections ahead of a burst and finds the leader. Nodes that do not answer are not an error. */
+    public CompletableFuture<Void> openConnections(int countPerNode) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        loop.execute(() -> {
+            PromiseCombiner probes = new PromiseCombiner(loop);
+            for (int index = 0; index < countPerNode * nodes.size(); index++) {
+                probes.add(probeNode(index % nodes.size()));
+            }
+            probes.finish(loop.<Void>newPromise().addListener(_ -> result.complete(null)));
+        });
+        return result;
+    }
+
+    public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task) {
+        return submitTask(task, generateKey());
+    }
+
+    public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task, String idempotencyKey) {
+        return requestPlacement(task.id(), "/v1/tasks", task, idempotencyKey);
+    }
+
+    public CompletableFuture<PlacementAnswer> offloadTask(String taskId) {
+        return offloadTask(taskId, generateKey());
+    }
+
+    public CompletableFuture<PlacementAnswer> offloadTask(String taskId, String idempotencyKey) {
+        return requestPlacement(taskId, "/v1/tasks/" + encodeId(taskId) + "/offload", null, idempotencyKey);
+    }
+
+    public CompletableFuture<ShedAnswer> shedTasks(int taskCount) {
+        return shedTasks(taskCount, generateKey());
+    }
+
+    public CompletableFuture<ShedAnswer> shedTasks(int taskCount, String idempotencyKey) {
+        return callLeader(POST, "/v1/shed", new ShedRequest(taskCount), idempotencyKey, ShedAnswer.class);
+    }
+
+    public CompletableFuture<TaskStatus> cancelTask(String taskId) {
+        return cancelTask(taskId, generateKey());
+    }
+
+    public CompletableFuture<TaskStatus> cancelTask(String taskId, String idempotencyKey) {
+        return callLeader(DELETE, "/v1/tasks/" + encodeId(taskId), null, idempotencyKey, TaskStatus.class);
+    }
+
+    public CompletableFuture<TaskStatus> getTask(String taskId) {
+        return queryLeader("/v1/tasks/" + encodeId(taskId), TaskStatus.class);
+    }
+
+    /** Returns every task that was submitted to this site, fetched page by page. */
+    public CompletableFuture<List<TaskStatus>> listTasks() {
+        return appendTaskPages(new ArrayList<>(), "");
+    }
+
+    public CompletableFuture<SiteStatus> getSite() {
+        return queryLeader("/v1/site", SiteStatus.class);
+    }
+
+    public CompletableFuture<HoldListing> listHolds() {
+        return queryLeader("/v1/holds", HoldListing.class);
+    }
+
+    /** Tells this site that {@code siteId} is permanently stopped. If it is not, a task can run twice. */
+    public CompletableFuture<SiteStatus> removeSite(String siteId) {
+        return callLeader(DELETE, "/v1/sites/" + encodeId(siteId), null, generateKey(), SiteStatus.class);
+    }
+
+    /** Restores a lost quorum from the reachable nodes, losing whatever only the missing voters stored. */
+    public CompletableFuture<RecoveryAnswer> recoverSite() {
+        return executeCall(
+                createCall(POST, "/v1/site/recover", null, generateKey(), RecoveryAnswer.class, Policy.SEQUENTIAL));
+    }
+
+    /** Returns the health of the first node that answers. */
+    public CompletableFuture<NodeHealth> getHealth() {
+        return executeCall(createHealthCall());
+    }
+
+    /** Calls an idempotent route that is not part of the site's API, on the first node that answers. */
+    public <T> CompletableFuture<T> post(String path, Object body, Class<T> responseType) {
+        return executeCall(createCall(POST, path, body, generateKey(), responseType, Policy.EACH_NODE_ONCE));
+    }
+
+    private Future<Response> probeNode(int nodeIndex) {
+        Call<NodeHealth> call = createHealthCall();
+        Future<Response> response = nodes.get(nodeIndex).sendRequest(() -> call.createRequest(0));
+        Future<?> timer = loop.schedule(() -> response.cancel(false), call.policy().timeoutMs, TimeUnit.MILLISECONDS);
+        return response.addListener(_ -> {
+            timer.cancel(false);
+            if (response.isSuccess()) {
+                selector.recordSuccess(nodeIndex, response.getNow().leader(), System.nanoTime());
+            } else {
+                selector.recordFailure(nodeIndex, System.nanoTime());
+            }
+        });
+    }
+
+    private CompletableFuture<List<TaskStatus>> appendTaskPages(List<TaskStatus> tasks, String encodedAfterId) {
+        String target = "/v1/tasks?limit=" + ApiLimits.MAX_PAGE_SIZE + "&after=" + encodedAfterId;
+        return queryLeader(target, TaskListing.class).thenCompose(page -> {
+            tasks.addAll(page.tasks());
+            String nextAfter = page.nextAfter();
+            return nextAfter == null
+                    ? CompletableFuture.completedFuture(tasks)
+                    : appendTaskPages(tasks, encodeId(nextAfter));
+        });
+    }
+
+    private CompletableFuture<PlacementAnswer> requestPlacement(
+            String taskId, String target, @Nullable Object body, String idempotencyKey) {
+        return callLeader(POST, target, body, idempotencyKey, PlacementAnswer.class)
+                .exceptionallyCompose(failure -> failure instanceof ApiException e && e.isOutcomeUnknown()
+                        ? CompletableFuture.completedFuture(PlacementAnswer.createUnknown(
+                                taskId, e.getProblem().detail()))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private <T> CompletableFuture<T> queryLeader(String target, Class<T> responseType) {
+        return callLeader(GET, target, null, generateKey(), responseType);
+    }
+
+    private <T> CompletableFuture<T> callLeader(
+            HttpMethod method, String target, @Nullable Object body, String key, Class<T> responseType) {
+        return executeCall(createCall(method, target, body, key, responseType, Policy.FAILOVER));
+    }
+
+    private Call<NodeHealth> createHealthCall() {
+        return createCall(GET, "/livez", null, generateKey(), NodeHealth.class, Policy.EACH_NODE_ONCE);
+    }
+
+    private <T> Call<T> createCall(
+            HttpMethod method, String target, @Nullable Object body, String key, Class<T> responseType, Policy policy) {
+        byte[] json = body == null ? new byte[0] : Json.toBytes(body);
+        return new Call<>(
+                method, target, json, authorization, ApiLimits.checkIdempotencyKey(key), responseType, policy);
+    }
+
+    private <T> CompletableFuture<T> executeCall(Call<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(new CallExecution<>(call, loop, nodes, selector, result)::start);
+        return result;
+    }
+
+    private String generateKey() {
+        return keyPrefix + keyCount.incrementAndGet();
+    }
+
+    private static String encodeId(String id) {
+        return URLEncoder.encode(ApiLimits.checkName("id", id), StandardCharsets.UTF_8)
+                .replace("+", "%20");
+    }
+}
