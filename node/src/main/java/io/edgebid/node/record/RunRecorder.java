@@ -13,7 +13,7 @@ import java.util.function.LongUnaryOperator;
 /** Turns the events of one process lifetime into the lines of the run record. */
 public final class RunRecorder implements NodeObserver {
     /** A killed process loses the message counts of at most this long. */
-    static final long COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final String site;
     private final EventLoop loop;

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /** Limits messages that a remote peer can cause, and keeps each on one line. Called on the event loop. */
 final class RateLimitedLog implements Consumer<String> {
-    static final int MAX_MESSAGES_PER_INTERVAL = 10;
+    private static final int MAX_MESSAGES_PER_INTERVAL = 10;
     private static final int INTERVAL_SECONDS = 10;
 
     private final EventLoop loop;

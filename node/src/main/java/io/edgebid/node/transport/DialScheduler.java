@@ -7,29 +7,35 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
- * Decides when to dial each unconnected peer. It limits concurrent dials rather than their rate, so that dialing
- * slows down by itself when processors are busy, and handshakes never queue up in front of a Raft heartbeat.
+ * Decides when to dial each unconnected peer. It limits concurrent dials rather than their rate, so that dialing slows
+ * down by itself when processors are busy and handshakes do not delay Raft heartbeats (journal/transport.md).
  */
 final class DialScheduler {
     /** The backoff doubles with each attempt, and reaches its maximum at this one. */
     private static final int MAX_BACKOFF_ATTEMPT = 3;
-    /** After this long a dial no longer counts as concurrent, so that unreachable peers cannot block the others. */
-    private static final long CONCURRENCY_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+    // How long each phase of a dial counts as concurrent, so that unreachable or paused peers cannot block the others.
+    private static final long CONNECT_PERMIT_NANOS = MILLISECONDS.toNanos(50);
+    private static final long HANDSHAKE_PERMIT_NANOS = MILLISECONDS.toNanos(1000);
     /** A shorter-lived connection counts as a failure: in TLS 1.3 a client is rejected after its handshake ends. */
     private static final long STABLE_CONNECTION_NANOS = MILLISECONDS.toNanos(2000);
 
+    /** Background dials wait this many times the duration of the previous dial. */
+    private static final int BACKGROUND_PAUSE_FACTOR = 5;
+
+    private static final long MAX_BACKGROUND_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+
     private enum Priority {
         IN_SITE(100, Integer.MAX_VALUE),
-        FRAMES_QUEUED(250, 8),
-        BACKGROUND(5000, 2);
+        FRAMES_QUEUED(250, 4),
+        BACKGROUND(5000, 1);
 
         final long maxBackoffNanos;
         final int maxConcurrentDialCount;
@@ -47,23 +53,31 @@ final class DialScheduler {
     private static final class DialHistory {
         int attemptCount;
         long lastAttemptNanos;
+        /** Random, or all peers of a restarted node would dial it at the same moment. */
+        double backoffFraction;
+
         boolean inProgress;
     }
 
     private final EventLoop loop;
     private final Consumer<Peer> dialer;
     private final Map<Peer, DialHistory> histories = new HashMap<>();
-    private final Set<DialHistory> concurrentDials = new HashSet<>();
+    private final Map<Peer, Long> permitExpiryNanos = new HashMap<>();
     /** Least recently dialed first. */
     private final Set<Peer> waitingPeers = new LinkedHashSet<>();
 
     private Set<Peer> keptPeers = Set.of();
+    private long backgroundResumeNanos;
     private long nextScanNanos = Long.MAX_VALUE;
 
     /** {@code dialer} starts a dial, whose end must be reported to {@link #onDialEnded}. */
     DialScheduler(EventLoop loop, Consumer<Peer> dialer) {
         this.loop = loop;
         this.dialer = dialer;
+    }
+
+    Set<Peer> getKeptPeers() {
+        return keptPeers;
     }
 
     void setKeptPeers(Collection<Peer> peers) {
@@ -82,11 +96,18 @@ final class DialScheduler {
         }
     }
 
+    void onHandshakeStarted(Peer peer) {
+        holdPermit(peer, HANDSHAKE_PERMIT_NANOS);
+    }
+
     void onDialEnded(Peer peer) {
         DialHistory history = getHistory(peer);
         history.inProgress = false;
-        if (concurrentDials.remove(history)) {
-            scheduleScan(loop.nanoTime());
+        if (permitExpiryNanos.remove(peer) != null) {
+            long nowNanos = loop.nanoTime();
+            long pauseNanos = BACKGROUND_PAUSE_FACTOR * (nowNanos - history.lastAttemptNanos);
+            backgroundResumeNanos = nowNanos + Math.min(pauseNanos, MAX_BACKGROUND_PAUSE_NANOS);
+            scheduleScan(nowNanos);
         }
         requestDial(peer);
     }
@@ -113,16 +134,12 @@ final class DialScheduler {
     private void dialDuePeers() {
         long nowNanos = loop.nanoTime();
         nextScanNanos = Long.MAX_VALUE;
-        concurrentDials.removeIf(dial -> nowNanos - dial.lastAttemptNanos >= CONCURRENCY_TIMEOUT_NANOS);
-        waitingPeers.removeIf(peer -> !needsDial(peer));
+        permitExpiryNanos.values().removeIf(expiryNanos -> expiryNanos <= nowNanos);
         long earliestNanos = Long.MAX_VALUE;
         for (Peer peer : List.copyOf(waitingPeers)) {
-            Priority priority = Priority.of(peer);
-            long dueNanos = concurrentDials.size() < priority.maxConcurrentDialCount
-                    ? computeBackoffEnd(getHistory(peer), priority)
-                    : nowNanos + CONCURRENCY_TIMEOUT_NANOS;
+            long dueNanos = computeDueTime(peer, nowNanos);
             if (dueNanos <= nowNanos) {
-                startDial(peer, nowNanos);
+                dialIfNeeded(peer, nowNanos);
             } else {
                 earliestNanos = Math.min(earliestNanos, dueNanos);
             }
@@ -130,23 +147,37 @@ final class DialScheduler {
         scheduleScan(earliestNanos);
     }
 
-    private void startDial(Peer peer, long nowNanos) {
+    private void dialIfNeeded(Peer peer, long nowNanos) {
         waitingPeers.remove(peer);
+        if (!needsDial(peer)) {
+            return;
+        }
         DialHistory history = getHistory(peer);
         history.attemptCount = Math.min(history.attemptCount + 1, MAX_BACKOFF_ATTEMPT);
         history.lastAttemptNanos = nowNanos;
+        history.backoffFraction = ThreadLocalRandom.current().nextDouble(0.25, 1);
         history.inProgress = true;
-        if (!peer.isInSite()) {
-            concurrentDials.add(history);
-        }
+        holdPermit(peer, CONNECT_PERMIT_NANOS);
         dialer.accept(peer);
     }
 
-    private static long computeBackoffEnd(DialHistory history, Priority priority) {
-        if (history.attemptCount == 0) {
-            return 0;
+    private void holdPermit(Peer peer, long durationNanos) {
+        if (!peer.isInSite()) {
+            permitExpiryNanos.put(peer, loop.nanoTime() + durationNanos);
         }
-        return history.lastAttemptNanos + (priority.maxBackoffNanos >> (MAX_BACKOFF_ATTEMPT - history.attemptCount));
+    }
+
+    private long computeDueTime(Peer peer, long nowNanos) {
+        Priority priority = Priority.of(peer);
+        if (permitExpiryNanos.size() >= priority.maxConcurrentDialCount) {
+            return nowNanos + CONNECT_PERMIT_NANOS;
+        }
+        DialHistory history = getHistory(peer);
+        long backoffNanos = history.attemptCount == 0
+                ? 0
+                : priority.maxBackoffNanos >> (MAX_BACKOFF_ATTEMPT - history.attemptCount);
+        long dueNanos = history.lastAttemptNanos + (long) (backoffNanos * history.backoffFraction);
+        return priority == Priority.BACKGROUND ? Math.max(dueNanos, backgroundResumeNanos) : dueNanos;
     }
 
     private boolean needsDial(Peer peer) {

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,12 +67,15 @@ public final class Transport implements Network {
      */
     public Channel bindListener(InetSocketAddress address, BiConsumer<NodeId, Frame> frameReceiver) {
         receiver = frameReceiver;
-        return loop.bindListener(address, channel -> {
+        Channel listener = loop.bindListener(address, channel -> {
             if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
                 incomingHandshakes.getFirst().close();
             }
-            incomingHandshakes.add(new Connection(Transport.this, channel, tls, null));
+            incomingHandshakes.add(new Connection(this, channel, tls, null));
         });
+        // One accept per pass of the event loop bounds the handshake work that a frame can wait behind.
+        listener.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1));
+        return listener;
     }
 
     @Override
@@ -94,6 +98,12 @@ public final class Transport implements Network {
     public void keepConnected(Collection<NodeId> nodes) {
         dialScheduler.setKeptPeers(
                 nodes.stream().map(this::findPeer).filter(Objects::nonNull).toList());
+    }
+
+    public ConnectionStatus getConnectionStatus() {
+        Collection<Peer> keptPeers = dialScheduler.getKeptPeers();
+        return new ConnectionStatus(keptPeers.size(), (int)
+                keptPeers.stream().filter(Peer::isConnected).count());
     }
 
     /** Returns null for this node itself and for one that is not in the directory. */
@@ -201,6 +211,7 @@ public final class Transport implements Network {
                 .connect(address);
         var _ = connecting.addListener(_ -> loop.runTask(() -> {
             if (connecting.channel().isActive()) {
+                dialScheduler.onHandshakeStarted(peer);
                 new Connection(this, connecting.channel(), tls, peer);
             } else {
                 onDialFailed(peer);

@@ -1,0 +1,84 @@
+package io.edgebid.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.node.platform.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DialSchedulerTest {
+    private final ManualEventLoop loop = new ManualEventLoop();
+    private final List<Peer> dials = new ArrayList<>();
+    private final DialScheduler scheduler = new DialScheduler(loop, dials::add);
+    private final List<Peer> remotePeers = IntStream.range(0, 20)
+            .mapToObj(index -> createPeer("remote-" + index))
+            .toList();
+
+    @Test
+    void dialsUrgentPeersWhileABackgroundHandshakeIsSlow() {
+        scheduler.setKeptPeers(remotePeers);
+        loop.advanceMillis(0);
+        scheduler.onHandshakeStarted(dials.getFirst());
+        loop.advanceMillis(900);
+        assertThat(dials).hasSize(1);
+
+        List<Peer> urgentPeers = List.of(createPeer("local"), createPeer("destination"));
+        for (Peer peer : urgentPeers) {
+            peer.queueFrame(TestFrames.createEnvelope(1), 0);
+            scheduler.requestDial(peer);
+        }
+        loop.advanceMillis(0);
+
+        assertThat(dials).hasSize(3).containsAll(urgentPeers);
+        urgentPeers.forEach(Peer::discardFrames);
+    }
+
+    @Test
+    void pausesInProportionToTheLastDial() {
+        scheduler.setKeptPeers(remotePeers);
+        loop.advanceMillis(20);
+        scheduler.onDialEnded(dials.getFirst());
+
+        loop.advanceMillis(99);
+        assertThat(dials).hasSize(1);
+        loop.advanceMillis(1);
+        assertThat(dials).hasSize(2);
+    }
+
+    @Test
+    void doesNotWaitForUnreachablePeers() {
+        scheduler.setKeptPeers(remotePeers);
+
+        loop.advanceMillis(1000);
+
+        assertThat(dials).containsExactlyInAnyOrderElementsOf(remotePeers);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"local, 100", "remote, 5000"})
+    void retriesWithBoundedBackoffUntilNoLongerKept(String site, int maxBackoffMillis) {
+        Peer peer = createPeer(site);
+        scheduler.setKeptPeers(List.of(peer));
+        for (int attempt = 1; attempt <= 50; attempt++) {
+            for (int millis = 0; millis < maxBackoffMillis && dials.size() < attempt; millis++) {
+                loop.advanceMillis(1);
+            }
+            scheduler.onDialEnded(peer);
+            loop.advanceMillis(maxBackoffMillis / 25);
+            assertThat(dials).hasSize(attempt);
+        }
+
+        scheduler.setKeptPeers(List.of());
+        loop.advanceMillis(60_000);
+        assertThat(dials).hasSize(50);
+    }
+
+    private Peer createPeer(String site) {
+        return new Peer(new NodeId("local", 0), new NodeId(site, 1), null, loop);
+    }
+}
