@@ -1,0 +1,60 @@
+package io.edgebid.core.controller;
+
+import io.edgebid.core.handover.ExecutionSupervisor;
+import io.edgebid.core.handover.Host;
+import io.edgebid.core.handover.MoveCoordinator;
+import io.edgebid.core.handover.MovePlanner;
+import io.edgebid.core.handover.Origin;
+import io.edgebid.core.handover.RequestTable;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.lease.SiteLeaseHolder;
+import io.edgebid.core.lease.Witness;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.negotiation.Bidder;
+import io.edgebid.core.negotiation.Manager;
+import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.negotiation.SheddingState;
+import io.edgebid.core.peer.EnvelopeRouter;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.peer.Prober;
+import io.edgebid.core.proto.PeerSummary;
+import java.util.List;
+
+/** The parts of a site's leader, created for one term in the order of their dependencies. */
+final class Components {
+    final PeerTable peers;
+    final Prober prober;
+    final SiteLeaseGrantor grantor;
+    final Witness witness;
+    final WorkerLeases workers;
+    final SheddingState shedding;
+    final Bidder bidder;
+    final Manager manager;
+    final EnvelopeRouter router;
+    final ExecutionSupervisor supervisor;
+    final Host host;
+    final RequestTable requests;
+    final Origin origin;
+    final MoveCoordinator moves;
+    final MovePlanner planner;
+
+    Components(LeaderContext context, NegotiationPolicy policy, List<PeerSummary> inheritedPeers) {
+        SiteLeaseHolder holder = new SiteLeaseHolder(context);
+        peers = new PeerTable(context, inheritedPeers);
+        prober = new Prober(context, peers);
+        grantor = new SiteLeaseGrantor(context, peers);
+        witness = new Witness(context);
+        workers = new WorkerLeases(context, holder);
+        shedding = new SheddingState(context);
+        bidder = new Bidder(context, workers, shedding, policy);
+        manager = new Manager(context, peers, prober, grantor, policy);
+        router = new EnvelopeRouter(context, peers, bidder::createReport);
+        supervisor = new ExecutionSupervisor(context, workers, holder);
+        host = new Host(context, supervisor);
+        requests = new RequestTable(context);
+        origin = new Origin(context, peers, grantor, requests, host);
+        moves = new MoveCoordinator(context, manager, origin, requests, workers, grantor);
+        planner = new MovePlanner(context, peers, moves);
+    }
+}

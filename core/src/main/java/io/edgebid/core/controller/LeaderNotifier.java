@@ -1,0 +1,53 @@
+package io.edgebid.core.controller;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaderNotice;
+import java.util.List;
+
+/** Tells the site's nodes who leads, and keeps the voters supplied with what a successor needs. */
+final class LeaderNotifier {
+    private static final long SUMMARY_INTERVAL = Timing.fromMillis(2000);
+    /** A site that starts while others are down becomes ready without them after this long. */
+    private static final long SILENT_PEER_TIMEOUT = Timing.fromMillis(20_000);
+
+    private final LeaderContext context;
+    private final Components components;
+    private final List<Integer> nodes;
+    private List<Integer> summarizedVoters = List.of();
+    private long summaryNanos = Timing.NEVER;
+    private boolean ready;
+
+    LeaderNotifier(LeaderContext context, Components components, boolean ready) {
+        this.context = context;
+        this.components = components;
+        this.nodes = context.getSite().listNodes();
+        this.ready = ready;
+    }
+
+    void tick(List<Integer> voters) {
+        boolean becameReady =
+                !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > SILENT_PEER_TIMEOUT);
+        ready |= becameReady;
+        boolean summaryDue =
+                becameReady || context.getAge(summaryNanos) >= SUMMARY_INTERVAL || !voters.equals(summarizedVoters);
+        LeaderNotice notice = LeaderNotice.newBuilder()
+                .setTerm(context.getLedger().getTerm())
+                .setReady(ready)
+                .build();
+        LeaderNotice voterNotice = notice;
+        if (summaryDue) {
+            summaryNanos = context.getNowNanos();
+            summarizedVoters = voters;
+            voterNotice =
+                    notice.toBuilder().addAllPeers(components.peers.summarize()).build();
+        }
+        for (Integer node : nodes) {
+            if (summaryDue || !components.workers.isReporting(node)) {
+                context.sendToNode(
+                        node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
+            }
+        }
+    }
+}

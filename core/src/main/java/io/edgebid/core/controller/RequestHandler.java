@@ -1,0 +1,183 @@
+package io.edgebid.core.controller;
+
+import io.edgebid.core.handover.RequestTable;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.ShedPlan;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** Checks each client request against the ledger and passes it to the part that carries it out. */
+final class RequestHandler {
+    /** A site that has been heard from within this time is not accepted as permanently stopped. */
+    private static final long REMOVAL_SILENCE = Timing.fromMillis(7000);
+
+    private static final long CANCEL_POLL_INTERVAL = Timing.fromMillis(5);
+
+    private final LeaderContext context;
+    private final Components components;
+    private final SiteViews views;
+    private final RequestTable requests;
+    private final TaskTable tasks;
+
+    RequestHandler(LeaderContext context, Components components, Supplier<List<Integer>> voters) {
+        this.context = context;
+        this.components = components;
+        this.views = new SiteViews(context, components.origin, components.workers, components.shedding, voters);
+        this.requests = components.requests;
+        this.tasks = context.getLedger().getTasks();
+    }
+
+    void handleRequest(RequestTable.Caller caller, ClientRequest request) {
+        long firstSentNanos = context.getNowNanos() - request.getAgeNanos();
+        switch (request.getOperationCase()) {
+            case SUBMIT ->
+                executePlacement(
+                        caller,
+                        request,
+                        request.getSubmit().getSpec().getId(),
+                        open -> submit(request.getSubmit(), open, firstSentNanos));
+            case OFFLOAD_TASK_ID ->
+                executePlacement(
+                        caller,
+                        request,
+                        request.getOffloadTaskId(),
+                        open -> offload(request.getOffloadTaskId(), open, firstSentNanos));
+            case SHED_TASK_COUNT -> executeOnce(caller, request, open -> planShed(request.getShedTaskCount(), open));
+            case CANCEL_TASK_ID ->
+                executeOnce(caller, request, open -> cancel(request.getCancelTaskId(), open, firstSentNanos));
+            case REMOVE_SITE_ID ->
+                executeOnce(caller, request, open -> requests.answer(open, removeSite(request.getRemoveSiteId())));
+            case GET_TASK_ID -> answerRead(caller, views.describeTask(request.getGetTaskId()));
+            case LIST_TASKS -> answerRead(caller, views.listTasks(request.getListTasks()));
+            case GET_SITE -> answerRead(caller, views.describeSite());
+            case LIST_HOLDS -> answerRead(caller, views.listHolds());
+            case OPERATION_NOT_SET ->
+                requests.sendReply(caller, createInvalidReply("the site's leader does not know this operation"));
+        }
+    }
+
+    private void answerRead(RequestTable.Caller caller, ClientReply reply) {
+        context.requireLeadership();
+        requests.sendReply(caller, reply);
+    }
+
+    private OpenRequest executeOnce(
+            RequestTable.Caller caller, ClientRequest request, Consumer<OpenRequest> operation) {
+        OpenRequest open = OpenRequest.newBuilder()
+                .setIdempotencyKey(request.getIdempotencyKey())
+                .setFingerprint(computeFingerprint(request))
+                .build();
+        if (requests.open(open, caller, context.getNowNanos() - request.getAgeNanos())) {
+            operation.accept(open);
+        }
+        return open;
+    }
+
+    private void executePlacement(
+            RequestTable.Caller caller, ClientRequest request, String taskId, Consumer<OpenRequest> operation) {
+        OpenRequest open = executeOnce(caller, request, operation);
+        context.schedule(
+                Timing.SUSPENSION_DEADLINE - request.getAgeNanos(),
+                () -> components.origin.answerProvisionally(taskId, open));
+    }
+
+    private void submit(SubmitTask submission, OpenRequest request, long firstSentNanos) {
+        String taskId = submission.getSpec().getId();
+        int machineCount = context.getSite().machines().size();
+        if (tasks.findById(taskId) != null || components.moves.isMoving(taskId)) {
+            requests.answer(
+                    request,
+                    Replies.createError(
+                            ErrorCode.ERROR_CODE_TASK_EXISTS, "a task with id " + taskId + " already exists"));
+        } else if (submission.getMachine() < 0 || submission.getMachine() >= machineCount) {
+            requests.answer(
+                    request,
+                    createInvalidReply("machine must be from 0 to %d, got %d"
+                            .formatted(machineCount - 1, submission.getMachine())));
+        } else {
+            components.moves.submit(submission, request, firstSentNanos);
+        }
+    }
+
+    private void offload(String taskId, OpenRequest request, long firstSentNanos) {
+        components.planner.recordOffload(taskId);
+        TaskRecord task = tasks.findById(taskId);
+        if (task == null) {
+            requests.answer(request, views.describeTask(taskId));
+            return;
+        }
+        if (context.isLocal(task.getPlacement().getSite())) {
+            components.shedding.recordMove();
+        }
+        components.moves.offload(task, request, firstSentNanos);
+    }
+
+    private void planShed(int taskCount, OpenRequest request) {
+        requests.answer(
+                request,
+                ClientReply.newBuilder()
+                        .setShedPlan(
+                                ShedPlan.newBuilder().addAllTaskIds(components.planner.chooseTasksToShed(taskCount)))
+                        .build());
+    }
+
+    /** Answers once the host has freed the capacity, or at the deadline: the cancellation is durable either way. */
+    private void cancel(String taskId, OpenRequest request, long firstSentNanos) {
+        TaskRecord task = tasks.findById(taskId);
+        if (task != null) {
+            components.origin.end(task, TaskState.TASK_STATE_CANCELLED);
+        }
+        if (task != null && task.hasPlacement() && context.getAge(firstSentNanos) < Timing.DECISION_DEADLINE) {
+            context.schedule(CANCEL_POLL_INTERVAL, () -> cancel(taskId, request, firstSentNanos));
+        } else {
+            requests.answer(request, views.describeTask(taskId));
+        }
+    }
+
+    private ClientReply removeSite(String siteId) {
+        if (context.isLocal(siteId) || !context.getDirectory().containsSite(siteId)) {
+            return createInvalidReply("the site to remove must be another site of this city, got " + siteId);
+        }
+        long silenceNanos =
+                context.getObservedAge(components.peers.getPeer(siteId).getReceiptNanos());
+        if (silenceNanos < REMOVAL_SILENCE) {
+            return createInvalidReply(
+                    "site %s must be silent for %.0f ms before its removal, but has been for only %.0f ms"
+                            .formatted(siteId, Timing.toMillis(REMOVAL_SILENCE), Timing.toMillis(silenceNanos)));
+        }
+        components.grantor.removeSite(siteId);
+        components.host.removeSite(siteId);
+        return views.describeSite();
+    }
+
+    private static ClientReply createInvalidReply(String detail) {
+        return Replies.createError(ErrorCode.ERROR_CODE_INVALID_REQUEST, detail);
+    }
+
+    /** Detects a key reused by mistake; the client is trusted. Two CRCs with different polynomials give 64 bits. */
+    private static long computeFingerprint(ClientRequest request) {
+        byte[] operation = request.toBuilder()
+                .clearIdempotencyKey()
+                .clearAgeNanos()
+                .build()
+                .toByteArray();
+        CRC32 high = new CRC32();
+        CRC32C low = new CRC32C();
+        high.update(operation);
+        low.update(operation);
+        return (high.getValue() << Integer.SIZE) | low.getValue();
+    }
+}

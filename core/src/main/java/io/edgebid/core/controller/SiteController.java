@@ -1,0 +1,230 @@
+package io.edgebid.core.controller;
+
+import io.edgebid.core.handover.RequestTable;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Output;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.peer.EnvelopeRouter;
+import io.edgebid.core.proto.ForwardedRequest;
+import io.edgebid.core.proto.LeaderNotice;
+import io.edgebid.core.proto.LeaseRequest;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Release;
+import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's leader for one term: a deterministic function from inputs and the time to ledger records and messages. The
+ * caller supplies the clock and the randomness, commits each {@link Output}, and only then releases its messages.
+ */
+public final class SiteController {
+    private static final long TICK_INTERVAL = Timing.fromMillis(100);
+    /** A new leader first lets its workers report, or it would take all of their machines for unavailable. */
+    private static final long WORKER_REPORT_DELAY = Timing.fromMillis(20);
+
+    private final LeaderContext context;
+    private final Supplier<List<Integer>> voters;
+    private final Components components;
+    private final RequestHandler requestHandler;
+    private final LeaderNotifier notifier;
+    private boolean started;
+
+    /**
+     * Starts a term.
+     *
+     * @param inherited the last notice with peer summaries that this node had from an earlier leader
+     */
+    public SiteController(
+            LeaderContext context, NegotiationPolicy policy, LeaderNotice inherited, Supplier<List<Integer>> voters) {
+        this.context = context;
+        this.voters = voters;
+        this.components = new Components(context, policy, inherited.getPeersList());
+        this.requestHandler = new RequestHandler(context, components, voters);
+        this.notifier = new LeaderNotifier(context, components, inherited.getReady());
+        notifier.tick(voters.get());
+        runWhenWorkersKnown(this::start);
+    }
+
+    public void handleRequest(int node, ForwardedRequest forwarded, long nowNanos) {
+        advanceTime(nowNanos);
+        runWhenWorkersKnown(() -> requestHandler.handleRequest(
+                new RequestTable.Caller(node, forwarded.getCallId()), forwarded.getRequest()));
+    }
+
+    public void handleEnvelope(String site, SiteEnvelope envelope, long nowNanos) {
+        advanceTime(nowNanos);
+        if (!context.isLocal(site) && context.getDirectory().containsSite(site)) {
+            runWhenWorkersKnown(() -> openEnvelope(site, envelope));
+        }
+    }
+
+    public void handleWorkerReport(int node, WorkerReport report, long nowNanos) {
+        advanceTime(nowNanos);
+        components.supervisor.handleWorkerReport(node, report);
+        endTransaction();
+    }
+
+    /** Returns when {@link #advanceTime} next has work to do. */
+    public long getNextDueNanos() {
+        return context.getTimers().getNextDueNanos();
+    }
+
+    public void advanceTime(long nowNanos) {
+        context.setTime(nowNanos);
+        // First, so that overdue holds go before anything else is admitted.
+        components.bidder.expireHolds();
+        for (Runnable timer = context.getTimers().pollDue(nowNanos);
+                timer != null;
+                timer = context.getTimers().pollDue(nowNanos)) {
+            timer.run();
+            endTransaction();
+        }
+    }
+
+    /** Takes the decisions that gain from seeing a whole batch of inputs. Called after each batch. */
+    public void endBatch(long nowNanos) {
+        advanceTime(nowNanos);
+        components.bidder.reviseBids();
+        components.manager.advanceNegotiations(this::endTransaction);
+    }
+
+    /** Returns everything decided since the last call, or null if there is nothing. */
+    public @Nullable Output takeOutput() {
+        components.workers.flush();
+        return context.takeOutput();
+    }
+
+    /** Lets the site messages of a committed output leave with the next {@link #sendEnvelopes}. */
+    public void releaseSiteMessages(Output output) {
+        context.getSendableMessages().addAll(output.getSiteMessages());
+    }
+
+    public void sendEnvelopes(EnvelopeRouter.Sink sink, long nowNanos) {
+        context.setTime(nowNanos);
+        components.router.flush(voters, sink);
+    }
+
+    private void start() {
+        started = true;
+        components.origin.start();
+        components.supervisor.start();
+        components.prober.start();
+        context.schedule(0, this::tick);
+    }
+
+    private void tick() {
+        context.schedule(TICK_INTERVAL, this::tick);
+        components.supervisor.tick();
+        endTransaction();
+        components.grantor.tick(components.origin);
+        endTransaction();
+        components.planner.tick(this::endTransaction);
+        components.prober.tick();
+        notifier.tick(voters.get());
+        removeExpiredRows();
+    }
+
+    private void openEnvelope(String site, SiteEnvelope envelope) {
+        if (components.router.receive(components.peers.getPeer(site), envelope)) {
+            components.manager.handleLeaderChange(site);
+            components.origin.handleLeaderChange(site);
+        }
+        for (SiteMessage message : envelope.getMessagesList()) {
+            dispatch(site, message);
+            endTransaction();
+        }
+    }
+
+    private void dispatch(String site, SiteMessage message) {
+        switch (message.getBodyCase()) {
+            case ANNOUNCEMENT -> components.bidder.handleAnnouncement(site, message.getAnnouncement());
+            case BID -> components.manager.handleBid(site, message.getBid());
+            case DECLINE -> components.manager.handleDecline(site, message.getDecline());
+            case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
+            case CONFIRM -> {
+                if (message.getConfirm().hasLease()) {
+                    components.supervisor.handleLeaseGrant(
+                            site, message.getConfirm().getLease());
+                }
+                components.host.handleConfirm(site, message.getConfirm());
+            }
+            case SUSPEND -> components.host.handleSuspend(site, message.getSuspend());
+            case RELEASE -> {
+                Release release = message.getRelease();
+                components.host.release(site, release.getAttempt(), release.getAcknowledgementRequired());
+                components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
+            }
+            case STATUS -> handleStatus(site, message.getStatus());
+            case PROBE -> components.prober.handleProbe(site, message.getProbe());
+            case PROBE_REPLY -> components.prober.handleProbeReply(components.peers.getPeer(site));
+            case LEASE_REQUEST -> handleLeaseRequest(site, message.getLeaseRequest());
+            case LEASE_GRANT -> components.supervisor.handleLeaseGrant(site, message.getLeaseGrant());
+            case WITNESS_REQUEST -> components.witness.handleWitnessRequest(site, message.getWitnessRequest());
+            case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    private void handleStatus(String site, PlacementStatus status) {
+        if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE) {
+            components.manager.handleHoldGone(site, status.getAttempt());
+        }
+        if (!components.moves.handleSuspension(site, status)) {
+            components.origin.handleStatus(site, status);
+        }
+    }
+
+    private void handleLeaseRequest(String host, LeaseRequest request) {
+        if (!context.isLocal(request.getLease().getOrigin())) {
+            components.witness.handleLeaseRequest(components.peers.getPeer(host), request.getLease());
+            return;
+        }
+        components.grantor.handleLeaseRequest(host, request);
+        for (PlacementStatus status : request.getStatusesList()) {
+            handleStatus(host, status);
+            endTransaction();
+        }
+        components.origin.auditHost(host, request.getStatusesList());
+    }
+
+    private void removeExpiredRows() {
+        long cutoffNanos = context.getNowNanos() - Timing.RETENTION;
+        int outcomeCount = context.getLedger().getOutcomes().countStoredBefore(cutoffNanos);
+        if (outcomeCount > 0) {
+            context.write(LedgerRecord.newBuilder().setRemoveOldestOutcomeCount(outcomeCount));
+        }
+        TaskTable tasks = context.getLedger().getTasks();
+        for (String taskId = tasks.findReleasedBefore(cutoffNanos);
+                taskId != null;
+                taskId = tasks.findReleasedBefore(cutoffNanos)) {
+            context.write(LedgerRecord.newBuilder().setRemoveTaskId(taskId));
+            context.endTransaction();
+        }
+    }
+
+    private void runWhenWorkersKnown(Runnable input) {
+
+        if (started) {
+            input.run();
+            endTransaction();
+        } else {
+            context.scheduleAt(context.getStartNanos() + WORKER_REPORT_DELAY, input);
+        }
+    }
+
+    /** Delivers the messages that this site sent to itself, so that they commit with their cause. */
+    private void endTransaction() {
+        for (SiteMessage message = context.pollLocalMessage(); message != null; message = context.pollLocalMessage()) {
+            dispatch(context.getSiteId(), message);
+        }
+        context.endTransaction();
+    }
+}

@@ -1,0 +1,153 @@
+package io.edgebid.core.gateway;
+
+import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.ForwardedReply;
+import io.edgebid.core.proto.ForwardedRequest;
+import io.edgebid.core.proto.ShedResult;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Forwards each request to the leader, again after a loss or a failover, and answers it before it is 2 s old. */
+public final class Gateway {
+    /** How often {@link #tick} must be called while {@link #hasOpenCalls} is true. */
+    public static final long TICK_INTERVAL = Timing.fromMillis(25);
+
+    private static final int MAX_OPEN_CALL_COUNT = 20_000;
+    private static final long RESEND_INTERVAL = Timing.fromMillis(400);
+
+    private static final class Call {
+        final long id;
+        final ClientRequest request;
+        final long firstSentNanos;
+        final Consumer<ClientReply> onReply;
+        long forwardNanos;
+        ClientReply fallbackReply = NO_LEADER;
+
+        Call(long id, ClientRequest request, long firstSentNanos, Consumer<ClientReply> onReply) {
+            this.id = id;
+            this.request = request;
+            this.firstSentNanos = firstSentNanos;
+            this.onReply = onReply;
+        }
+    }
+
+    private static final ClientReply NO_LEADER = Replies.createError(
+            ErrorCode.ERROR_CODE_UNAVAILABLE,
+            "no leader of this site answered in time; retry with the same idempotency key");
+
+    private final Consumer<ForwardedRequest> leaderSender;
+    private final Map<Long, Call> callsById = new LinkedHashMap<>();
+    private long lastCallId;
+
+    /** Call ids start at the random {@code incarnation}, so a reply meant for an earlier process matches nothing. */
+    public Gateway(long incarnation, Consumer<ForwardedRequest> leaderSender) {
+        this.lastCallId = incarnation;
+        this.leaderSender = leaderSender;
+    }
+
+    public boolean hasOpenCalls() {
+        return !callsById.isEmpty();
+    }
+
+    public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply, long nowNanos) {
+        if (callsById.size() >= MAX_OPEN_CALL_COUNT) {
+            onReply.accept(Replies.createError(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "this node is at its limit of " + MAX_OPEN_CALL_COUNT + " open requests"));
+            return;
+        }
+        lastCallId++;
+        // Clients' keys are printable, so the line feed keeps generated keys apart from them.
+        ClientRequest keyed = request.getIdempotencyKey().isEmpty()
+                ? request.toBuilder()
+                        .setIdempotencyKey("\n" + Long.toHexString(lastCallId))
+                        .build()
+                : request;
+        // Even an overdue retry gets time to fetch its stored answer.
+        long ageNanos = Math.clamp(request.getAgeNanos(), 0, Timing.START_DEADLINE);
+        Call call = new Call(lastCallId, keyed, nowNanos - ageNanos, onReply);
+        callsById.put(call.id, call);
+        forward(call, nowNanos);
+    }
+
+    public void handleReply(ForwardedReply forwarded, long nowNanos) {
+        Call call = callsById.get(forwarded.getCallId());
+        if (call == null) {
+            return;
+        }
+        ClientReply reply = forwarded.getReply();
+        if (forwarded.getProvisional()) {
+            call.fallbackReply = reply;
+            return;
+        }
+        callsById.remove(call.id);
+        if (reply.hasShedPlan()) {
+            offloadAll(call, reply.getShedPlan().getTaskIdsList(), nowNanos);
+        } else {
+            call.onReply.accept(reply);
+        }
+    }
+
+    public void handleLeaderChange(long nowNanos) {
+        callsById.values().forEach(call -> forward(call, nowNanos));
+    }
+
+    public void tick(long nowNanos) {
+        for (Call call : List.copyOf(callsById.values())) {
+            if (nowNanos - call.firstSentNanos >= Timing.ANSWER_DEADLINE) {
+                callsById.remove(call.id);
+                call.onReply.accept(call.fallbackReply);
+            } else if (nowNanos - call.forwardNanos >= RESEND_INTERVAL) {
+                forward(call, nowNanos);
+            }
+        }
+    }
+
+    private void forward(Call call, long nowNanos) {
+        call.forwardNanos = nowNanos;
+        leaderSender.accept(ForwardedRequest.newBuilder()
+                .setCallId(call.id)
+                .setRequest(call.request.toBuilder().setAgeNanos(nowNanos - call.firstSentNanos))
+                .build());
+    }
+
+    /** The plan is stored under the shed's key and each offload under a derived one, so a retry moves nothing more. */
+    private void offloadAll(Call shed, List<String> taskIds, long nowNanos) {
+        Map<Integer, Answer> answers = new TreeMap<>();
+        Runnable replyIfComplete = () -> {
+            if (answers.size() == taskIds.size()) {
+                shed.onReply.accept(ClientReply.newBuilder()
+                        .setShed(ShedResult.newBuilder().addAllResults(answers.values()))
+                        .build());
+            }
+        };
+        replyIfComplete.run();
+        for (int index = 0; index < taskIds.size(); index++) {
+            int answerIndex = index;
+            String taskId = taskIds.get(index);
+            ClientRequest offload = ClientRequest.newBuilder()
+                    .setIdempotencyKey(shed.request.getIdempotencyKey() + "\n" + index)
+                    .setAgeNanos(nowNanos - shed.firstSentNanos)
+                    .setOffloadTaskId(taskId)
+                    .build();
+            handleRequest(
+                    offload,
+                    reply -> {
+                        // An error leaves the default answer, whose outcome is unknown.
+                        answers.put(
+                                answerIndex,
+                                reply.getAnswer().toBuilder().setTaskId(taskId).build());
+                        replyIfComplete.run();
+                    },
+                    nowNanos);
+        }
+    }
+}

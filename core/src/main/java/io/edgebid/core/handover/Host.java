@@ -1,0 +1,85 @@
+package io.edgebid.core.handover;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Confirm;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.Suspend;
+
+/** The host's side of the handover. The origin's own tasks take the same path, without a site lease. */
+public final class Host {
+    private final LeaderContext context;
+    private final ExecutionSupervisor supervisor;
+    private final ReservationTable reservations;
+
+    public Host(LeaderContext context, ExecutionSupervisor supervisor) {
+        this.context = context;
+        this.supervisor = supervisor;
+        this.reservations = context.getLedger().getReservations();
+    }
+
+    public void handleConfirm(String origin, Confirm confirm) {
+        Reservation reservation = reservations.findByAttempt(origin, confirm.getAttempt());
+        if (reservation == null) {
+            context.sendGone(origin, confirm.getAttempt());
+            return;
+        }
+        ReservationState state = reservation.getState();
+        boolean startable = state == ReservationState.RESERVATION_STATE_AWARDED
+                || state == ReservationState.RESERVATION_STATE_SUSPENDED;
+        if (startable && confirm.getEpoch() > reservation.getEpoch()) {
+            supervisor.update(reservation.toBuilder()
+                    .setState(ReservationState.RESERVATION_STATE_CONFIRMED)
+                    .setEpoch(confirm.getEpoch())
+                    .setStartCount(0)
+                    .setGenerationId(confirm.getLease().getLease().getGenerationId())
+                    .setCheckpoint(confirm.getCheckpoint()));
+        } else {
+            supervisor.reportStatus(reservation);
+        }
+    }
+
+    public void handleSuspend(String origin, Suspend suspend) {
+        Reservation reservation = reservations.findByAttempt(origin, suspend.getAttempt());
+        if (reservation == null || ReservationTable.isHold(reservation)) {
+            // The confirm has not arrived, and must find nothing if it still does.
+            release(origin, suspend.getAttempt(), true);
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && suspend.getEpoch() == reservation.getEpoch()) {
+            supervisor.suspend(reservation);
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                && suspend.getEpoch() > reservation.getEpoch()) {
+            // Likewise for a confirm that would resume it.
+            supervisor.update(reservation.toBuilder().setEpoch(suspend.getEpoch()));
+        } else {
+            supervisor.reportStatus(reservation);
+        }
+    }
+
+    /** Frees the attempt's capacity, at once if nothing can be running and otherwise once it has stopped. */
+    public void release(String origin, Attempt attempt, boolean acknowledgementRequired) {
+        Reservation reservation = reservations.findByAttemptId(origin, attempt.getId());
+        if (reservation != null && reservation.getExecutionId() != 0) {
+            if (reservation.getState() != ReservationState.RESERVATION_STATE_RELEASING) {
+                supervisor.update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_RELEASING));
+            }
+            return;
+        }
+        if (reservation != null) {
+            context.removeReservation(reservation);
+        }
+        if (acknowledgementRequired) {
+            context.sendGone(origin, attempt);
+        }
+    }
+
+    /** Frees everything hosted for an origin that an operator has declared permanently stopped. */
+    public void removeSite(String origin) {
+        for (Reservation reservation : reservations.listHosted(origin)) {
+            release(origin, ReservationTable.toAttempt(reservation), false);
+            context.endTransaction();
+        }
+    }
+}

@@ -1,0 +1,347 @@
+package io.edgebid.core.handover;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Confirm;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.Release;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The origin's side of the handover, from the decision on. It is the only writer of task records.
+ *
+ * <p>The epoch advances only when the task is known not to run under the current one: its host has reported it
+ * suspended, returned or gone, or that host's lease is over. This is what keeps a task at one site.
+ */
+public final class Origin implements SiteLeaseGrantor.Listener {
+    private static final long RESEND_SLACK = Timing.fromMillis(150);
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final SiteLeaseGrantor leases;
+    private final RequestTable requests;
+    private final Host localHost;
+    private final ForwardingUplink forwarding;
+    private final TaskTable tasks;
+    private final Map<String, PlacementStatus> progressByTaskId = new HashMap<>();
+    private final Set<String> taskIdsAwaitingResend = new HashSet<>();
+
+    public Origin(
+            LeaderContext context, PeerTable peers, SiteLeaseGrantor leases, RequestTable requests, Host localHost) {
+        this.context = context;
+        this.peers = peers;
+        this.leases = leases;
+        this.requests = requests;
+        this.localHost = localHost;
+        this.forwarding = new ForwardingUplink(context);
+        this.tasks = context.getLedger().getTasks();
+    }
+
+    /** Resumes the handovers that the previous leader had decided. */
+    public void start() {
+        for (TaskRecord task : tasks.viewAfter("")) {
+            if (task.hasRequest()) {
+                requests.reopen(task.getRequest());
+            }
+            instructHost(task);
+        }
+    }
+
+    /** Repeats what the host's previous leader left unanswered. */
+    public void handleLeaderChange(String host) {
+        tasks.listPlacedAt(host).forEach(this::instructHost);
+    }
+
+    public void handleStatus(String site, PlacementStatus status) {
+        TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
+        if (task == null || !Placements.matches(task.getPlacement(), site, status.getAttempt())) {
+            handleObsoleteStatus(task, site, status);
+            return;
+        }
+        boolean current = status.getEpoch() == task.getEpoch() && !TaskTable.hasEnded(task);
+        switch (status.getPhase()) {
+            case PLACEMENT_PHASE_GONE -> handleGone(task);
+            case PLACEMENT_PHASE_COMPLETED -> end(task, TaskState.TASK_STATE_COMPLETED);
+            case PLACEMENT_PHASE_RETURNED -> takeBack(task, status);
+            case PLACEMENT_PHASE_SUSPENDED -> {
+                if (current && leases.isRevoked(site)) {
+                    takeBack(task, status);
+                } else if (current) {
+                    // No move is waiting for this suspension any more.
+                    resume(
+                            answerPlaced(task.toBuilder(), false).setCheckpoint(status.getCheckpoint()),
+                            task.getPlacement());
+                }
+            }
+            case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
+                if (current) {
+                    recordProgress(task, status);
+                }
+            }
+            case UNRECOGNIZED -> {}
+        }
+    }
+
+    /** Asks again about each task that the host should have listed and did not, as after it lost data. */
+    public void auditHost(String host, List<PlacementStatus> listed) {
+        Set<Long> listedAttemptIds = new HashSet<>();
+        listed.forEach(status -> listedAttemptIds.add(status.getAttempt().getId()));
+        for (TaskRecord task : tasks.listPlacedAt(host)) {
+            if (isSettled(task)
+                    && !listedAttemptIds.contains(task.getPlacement().getAttemptId())) {
+                sendConfirm(task);
+            }
+        }
+    }
+
+    /** Ends the task as completed or cancelled, unless it has ended already. */
+    public void end(TaskRecord task, TaskState state) {
+        if (!TaskTable.hasEnded(task)) {
+            progressByTaskId.remove(task.getSpec().getId());
+            TaskRecord.Builder ended = answerPlaced(task.toBuilder(), state == TaskState.TASK_STATE_COMPLETED);
+            instructHost(save(releaseSource(ended).setState(state).clearCheckpoint()));
+        }
+    }
+
+    /** Gives the request of a task that is placed but has not started its provisional answer. */
+    public void answerProvisionally(String taskId, OpenRequest request) {
+        TaskRecord task = tasks.findById(taskId);
+        if (task != null && task.getRequest().getIdempotencyKey().equals(request.getIdempotencyKey())) {
+            requests.answerProvisionally(task.getRequest(), Placements.createPlacedReply(task, false));
+        }
+    }
+
+    public TaskView describe(TaskRecord task) {
+        Placement placement = task.getPlacement();
+        PlacementStatus progress = progressByTaskId.get(task.getSpec().getId());
+        boolean running = isSettled(task)
+                && (progress == null || progress.getPhase() != PlacementPhase.PLACEMENT_PHASE_CONFIRMED);
+        return TaskView.newBuilder()
+                .setSpec(task.getSpec())
+                .setState(running || TaskTable.hasEnded(task) ? task.getState() : TaskState.TASK_STATE_PENDING)
+                .setSite(placement.getSite())
+                .setMachine(placement.getMachine())
+                .setFencingToken(placement.getFencingToken())
+                .setReady(running && progress != null && progress.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY)
+                .build();
+    }
+
+    @Override
+    public void onLeaseRevoked(String host) {
+        tasks.listPlacedAt(host).forEach(this::instructHost);
+    }
+
+    @Override
+    public void onLeaseOver(String host) {
+        for (TaskRecord task : tasks.listPlacedAt(host)) {
+            abandonPlacement(answerPlaced(task.toBuilder(), false));
+            context.endTransaction();
+        }
+    }
+
+    /** Returns whether the task is active at a host that owes no reply about it. Only such a task can move. */
+    boolean isSettled(TaskRecord task) {
+        return task.getPlacement().getConfirmed()
+                && !task.hasRequest()
+                && !TaskTable.hasEnded(task)
+                && !leases.isRevoked(task.getPlacement().getSite());
+    }
+
+    /** Returns whether the origin has the uplink to forward the task's stream to {@code winner}. */
+    boolean canForward(TaskRecord task, Placement winner) {
+        return forwarding.fits(withPlacement(task.toBuilder(), winner));
+    }
+
+    /** Commits the decision. The task runs nowhere: it is new, pending, or suspended at its placement. */
+    void place(TaskRecord.Builder task, Placement winner) {
+        if (!context.isLocal(winner.getSite())) {
+            leases.openGeneration(winner.getSite());
+        }
+        progressByTaskId.remove(task.getSpec().getId());
+        instructHost(save(withPlacement(task, winner)
+                .setState(TaskState.TASK_STATE_RUNNING)
+                .setEpoch(task.getEpoch() + 1)));
+    }
+
+    private static TaskRecord.Builder withPlacement(TaskRecord.Builder task, Placement placement) {
+        if (task.hasPlacement()) {
+            task.setSource(task.getPlacement());
+        }
+        return task.setPlacement(placement);
+    }
+
+    private void resume(TaskRecord.Builder task, Placement suspended) {
+        place(task.clearPlacement(), suspended.toBuilder().setConfirmed(false).build());
+    }
+
+    private void recordProgress(TaskRecord task, PlacementStatus status) {
+        Placement placement = task.getPlacement();
+        boolean started = status.getFencingToken() > placement.getFencingToken();
+        progressByTaskId.put(task.getSpec().getId(), status);
+        if (!started && placement.getConfirmed()) {
+            return;
+        }
+        TaskRecord.Builder changed = releaseSource(task.toBuilder());
+        changed.getPlacementBuilder().setConfirmed(true).setMachine(status.getMachine());
+        if (started) {
+            changed.getPlacementBuilder().setFencingToken(status.getFencingToken());
+            answerPlaced(changed, true);
+        }
+        save(changed);
+    }
+
+    private void handleObsoleteStatus(@Nullable TaskRecord task, String site, PlacementStatus status) {
+        if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE
+                || (task != null && Placements.matches(task.getSource(), site, status.getAttempt()))) {
+            return;
+        }
+        // A host that was cut off may have completed the task before its lease ended.
+        if (task != null
+                && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                && status.getEpoch() >= task.getFirstEpoch()) {
+            end(answerPlaced(task.toBuilder(), false).build(), TaskState.TASK_STATE_COMPLETED);
+        }
+        // A deposed leader would not know the attempts of its successor.
+        context.requireLeadership();
+        context.send(site, Placements.createRelease(status.getAttempt()));
+    }
+
+    /** The host has released the task, or its hold expired before the confirm arrived. */
+    private void handleGone(TaskRecord task) {
+        OpenRequest request = task.getRequest();
+        if (!task.hasRequest() || requests.isAnswered(request)) {
+            abandonPlacement(answerPlaced(task.toBuilder(), false));
+            return;
+        }
+        String taskId = task.getSpec().getId();
+        abandonPlacement(task.toBuilder().clearRequest());
+        if (request.getSubmission()) {
+            context.write(LedgerRecord.newBuilder().setRemoveTaskId(taskId));
+        }
+        requests.answer(
+                request,
+                Replies.createRefusal(
+                        taskId, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, request.getRoundCount(), List.of()));
+    }
+
+    private void takeBack(TaskRecord task, PlacementStatus status) {
+        progressByTaskId.put(task.getSpec().getId(), status);
+        abandonPlacement(answerPlaced(task.toBuilder(), false));
+        context.send(task.getPlacement().getSite(), Placements.createRelease(status.getAttempt()));
+    }
+
+    /** Drops a placement that can no longer run. The task resumes at its source if it has one, or becomes pending. */
+    private void abandonPlacement(TaskRecord.Builder task) {
+        PlacementStatus progress = progressByTaskId.remove(task.getSpec().getId());
+        if (progress != null
+                && progress.getCheckpoint().getElapsedMs()
+                        >= task.getCheckpoint().getElapsedMs()) {
+            task.mergeCheckpoint(progress.getCheckpoint());
+        }
+        Placement source = task.getSource();
+        if (task.hasSource() && !leases.isRevoked(source.getSite())) {
+            resume(task.clearSource(), source);
+            return;
+        }
+        if (task.getState() == TaskState.TASK_STATE_RUNNING) {
+            task.setState(TaskState.TASK_STATE_PENDING);
+        }
+        save(releaseSource(task).clearPlacement());
+    }
+
+    private TaskRecord.Builder releaseSource(TaskRecord.Builder task) {
+        if (task.hasSource()) {
+            String site = task.getSource().getSite();
+            Attempt attempt = Placements.toAttempt(task.getSpec().getId(), task.getSource());
+            if (context.isLocal(site)) {
+                // Directly, so that its uplink is free when the forwarding reservation grows.
+                localHost.release(site, attempt, false);
+            } else {
+                context.send(site, Placements.createRelease(attempt));
+            }
+        }
+        return task.clearSource();
+    }
+
+    private TaskRecord.Builder answerPlaced(TaskRecord.Builder task, boolean started) {
+        if (task.hasRequest()) {
+            requests.answer(task.getRequest(), Placements.createPlacedReply(task, started));
+        }
+        return task.clearRequest();
+    }
+
+    private TaskRecord save(TaskRecord.Builder builder) {
+        forwarding.update(builder);
+        TaskRecord task = builder.build();
+        context.write(LedgerRecord.newBuilder().setPutTask(task));
+        return task;
+    }
+
+    /** Sends the host what the record calls for, and repeats it until the record no longer does. */
+    private void instructHost(TaskRecord task) {
+        if (!task.hasPlacement() || isSettled(task)) {
+            return;
+        }
+        String taskId = task.getSpec().getId();
+        String host = task.getPlacement().getSite();
+        if (TaskTable.hasEnded(task)) {
+            context.send(
+                    host,
+                    SiteMessage.newBuilder()
+                            .setRelease(Release.newBuilder()
+                                    .setAttempt(Placements.toAttempt(taskId, task.getPlacement()))
+                                    .setAcknowledgementRequired(true)));
+        } else if (leases.isRevoked(host)) {
+            // A host that comes back can hand its tasks over without the wait, or the witnesses.
+            context.send(host, Placements.createSuspend(task));
+        } else {
+            sendConfirm(task);
+        }
+        if (taskIdsAwaitingResend.add(taskId)) {
+            context.schedule(
+                    RESEND_SLACK + (context.isLocal(host) ? 0 : peers.getReplyTimeout(peers.getPeer(host))),
+                    () -> resend(taskId));
+        }
+    }
+
+    private void resend(String taskId) {
+        taskIdsAwaitingResend.remove(taskId);
+        TaskRecord task = tasks.findById(taskId);
+        if (task != null) {
+            instructHost(task);
+        }
+    }
+
+    private void sendConfirm(TaskRecord task) {
+        String host = task.getPlacement().getSite();
+        Confirm.Builder confirm = Confirm.newBuilder()
+                .setAttempt(Placements.toAttempt(task.getSpec().getId(), task.getPlacement()))
+                .setEpoch(task.getEpoch())
+                .setCheckpoint(task.getCheckpoint());
+        if (!context.isLocal(host)) {
+            confirm.setLease(requireNonNull(leases.createGrant(host), "a placed task has no site lease"));
+        }
+        context.send(host, SiteMessage.newBuilder().setConfirm(confirm));
+    }
+}

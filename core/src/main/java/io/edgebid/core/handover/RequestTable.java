@@ -1,0 +1,140 @@
+package io.edgebid.core.handover;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.OutcomeTable;
+import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.ForwardedReply;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.StoredOutcome;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Gives every copy of a request the same reply, which is committed under its idempotency key before anyone sees it. */
+public final class RequestTable {
+    /** A call at a node's gateway. */
+    public record Caller(int node, long callId) {}
+
+    private record Entry(long fingerprint, Set<Caller> callers) {}
+
+    private final LeaderContext context;
+    private final OutcomeTable outcomes;
+    private final Map<String, Entry> openByKey = new HashMap<>();
+
+    public RequestTable(LeaderContext context) {
+        this.context = context;
+        this.outcomes = context.getLedger().getOutcomes();
+    }
+
+    /** Returns whether the request is new and must be executed. A duplicate gets, or waits for, the original's reply. */
+    public boolean open(OpenRequest request, Caller caller, long firstSentNanos) {
+        String key = request.getIdempotencyKey();
+        Entry entry = openByKey.get(key);
+        StoredOutcome stored = outcomes.findByKey(key);
+        if ((entry != null && entry.fingerprint() != request.getFingerprint())
+                || (stored != null && stored.getFingerprint() != request.getFingerprint())) {
+            sendReply(
+                    caller,
+                    Replies.createError(
+                            ErrorCode.ERROR_CODE_IDEMPOTENCY_KEY_REUSED,
+                            "this idempotency key was used for a different request"));
+            return false;
+        }
+        if (entry == null && stored != null) {
+            sendReply(caller, parseReply(stored));
+            return false;
+        }
+        if (entry == null && outcomes.isFull()) {
+            // Not a refusal: without a stored outcome, a delayed duplicate could still succeed.
+            sendReply(
+                    caller,
+                    Replies.createError(
+                            ErrorCode.ERROR_CODE_UNAVAILABLE,
+                            "this site is at its limit of stored request outcomes; retry later"));
+            return false;
+        }
+        if (getEntry(request).callers().add(caller)) {
+            context.scheduleAt(firstSentNanos + Timing.START_DEADLINE, () -> finalizeProvisionalReply(key));
+        }
+        return entry == null;
+    }
+
+    /** Stores the reply and sends it, unless the request has been answered already. */
+    public void answer(OpenRequest request, ClientReply reply) {
+        Entry entry = openByKey.remove(request.getIdempotencyKey());
+        if (entry != null) {
+            store(request, reply);
+            entry.callers().forEach(caller -> sendReply(caller, reply));
+        }
+    }
+
+    public void sendReply(Caller caller, ClientReply reply) {
+        send(caller, ForwardedReply.newBuilder().setReply(reply));
+    }
+
+    /** Takes over a request that an earlier leader placed but did not answer. */
+    void reopen(OpenRequest request) {
+        if (!isAnswered(request)) {
+            getEntry(request);
+        }
+    }
+
+    /** Returns whether a client may have seen a reply to the request, if only a provisional one. */
+    boolean isAnswered(OpenRequest request) {
+        return outcomes.findByKey(request.getIdempotencyKey()) != null;
+    }
+
+    /**
+     * Stores the reply that stands if no better one comes in time. The gateways keep it, so that a failover just before
+     * the deadline still leaves them an answer.
+     */
+    void answerProvisionally(OpenRequest request, ClientReply reply) {
+        Entry entry = openByKey.get(request.getIdempotencyKey());
+        if (entry != null) {
+            store(request, reply);
+            entry.callers()
+                    .forEach(caller -> send(
+                            caller, ForwardedReply.newBuilder().setReply(reply).setProvisional(true)));
+        }
+    }
+
+    private void finalizeProvisionalReply(String key) {
+        StoredOutcome stored = outcomes.findByKey(key);
+        Entry entry = stored == null ? null : openByKey.remove(key);
+        if (stored != null && entry != null) {
+            entry.callers().forEach(caller -> sendReply(caller, parseReply(stored)));
+        }
+    }
+
+    private Entry getEntry(OpenRequest request) {
+        return openByKey.computeIfAbsent(
+                request.getIdempotencyKey(), _ -> new Entry(request.getFingerprint(), new LinkedHashSet<>()));
+    }
+
+    private void store(OpenRequest request, ClientReply reply) {
+        context.write(LedgerRecord.newBuilder()
+                .setPutOutcome(StoredOutcome.newBuilder()
+                        .setIdempotencyKey(request.getIdempotencyKey())
+                        .setFingerprint(request.getFingerprint())
+                        .setReply(reply.toByteString())));
+    }
+
+    private void send(Caller caller, ForwardedReply.Builder reply) {
+        context.sendToNode(caller.node(), Frame.newBuilder().setReply(reply.setCallId(caller.callId())));
+    }
+
+    private static ClientReply parseReply(StoredOutcome stored) {
+        try {
+            return ClientReply.parseFrom(stored.getReply());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a stored outcome is not a ClientReply", e);
+        }
+    }
+}

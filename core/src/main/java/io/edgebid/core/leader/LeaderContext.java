@@ -1,0 +1,219 @@
+package io.edgebid.core.leader;
+
+import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskSpec;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The environment of one term of leadership. A written record changes the leader's own copy of the ledger at once, so
+ * later decisions see it; the copy is discarded if the term ends.
+ */
+public final class LeaderContext {
+    private static final int SEQUENCE_BITS = 36;
+    /** The controller ticks far more often, so a longer gap means that the process was not running. */
+    private static final long PAUSE_THRESHOLD = Timing.fromMillis(500);
+
+    private final NodeId node;
+    private final Directory directory;
+    private final Ledger ledger;
+    private final RandomGenerator random;
+    private final long startNanos;
+    private final TimerQueue timers = new TimerQueue();
+    private final Queue<SiteMessage> localMessages = new ArrayDeque<>();
+    private final SiteMessages sendableMessages = new SiteMessages();
+    private Output output = new Output();
+    private long nowNanos;
+    private long runningSinceNanos;
+    private long lastId;
+
+    public LeaderContext(
+            NodeId node, Directory directory, Ledger committedLedger, RandomGenerator random, long nowNanos) {
+        this.node = node;
+        this.directory = directory;
+        this.ledger = committedLedger.copy();
+        this.random = random;
+        this.startNanos = nowNanos;
+        this.nowNanos = nowNanos;
+        this.runningSinceNanos = nowNanos;
+        this.lastId = ledger.getTerm() << SEQUENCE_BITS;
+    }
+
+    public NodeId getNode() {
+        return node;
+    }
+
+    public String getSiteId() {
+        return node.site();
+    }
+
+    public Site getSite() {
+        return directory.getSite(node.site());
+    }
+
+    public boolean isLocal(String siteId) {
+        return node.site().equals(siteId);
+    }
+
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    public Ledger getLedger() {
+        return ledger;
+    }
+
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    public long getNowNanos() {
+        return nowNanos;
+    }
+
+    /** Returns when this term began, which is later than the start of every lease that an earlier leader granted. */
+    public long getStartNanos() {
+        return startNanos;
+    }
+
+    public long getAge(long timeNanos) {
+        return nowNanos - timeNanos;
+    }
+
+    /** Returns how much of the time since {@code timeNanos} this leader was running, and so able to receive. */
+    public long getObservedAge(long timeNanos) {
+        return nowNanos - Math.max(timeNanos, runningSinceNanos);
+    }
+
+    /** Returns an id above every id that any leader of this site has generated. */
+    public long generateId() {
+        lastId++;
+        if (lastId >> SEQUENCE_BITS != ledger.getTerm()) {
+            throw new IllegalStateException("term " + ledger.getTerm() + " has used all of its ids");
+        }
+        return lastId;
+    }
+
+    public void write(LedgerRecord.Builder builder) {
+        LedgerRecord record = builder.build();
+        ledger.apply(record, nowNanos);
+        output.addRecord(record);
+    }
+
+    public Reservation writeReservation(Reservation.Builder builder) {
+        Reservation reservation = builder.build();
+        write(LedgerRecord.newBuilder().setPutReservation(reservation));
+        return reservation;
+    }
+
+    /** Returns a reservation with a new id. A site that reserves for itself uses that id as the attempt id too. */
+    public Reservation.Builder createReservation(TaskSpec spec, ReservationState state) {
+        long id = generateId();
+        return Reservation.newBuilder()
+                .setId(id)
+                .setHoldId(id)
+                .setAttemptId(id)
+                .setOrigin(getSiteId())
+                .setSpec(spec)
+                .setState(state);
+    }
+
+    public void removeReservation(Reservation reservation) {
+        write(LedgerRecord.newBuilder().setRemoveReservationHoldId(reservation.getHoldId()));
+    }
+
+    /** Marks a point up to which the records may commit without those that follow. */
+    public void endTransaction() {
+        output.endTransaction();
+    }
+
+    /** Holds back the current output until a quorum has confirmed this leadership. Needed for grants and reads. */
+    public void requireLeadership() {
+        output.requireLeadership();
+    }
+
+    /**
+     * Sends once every record written so far has committed. A message to this site is delivered without waiting, since
+     * its effects follow those records in the same log.
+     */
+    public void send(String site, SiteMessage.Builder message) {
+        if (isLocal(site)) {
+            localMessages.add(message.build());
+        } else {
+            output.getSiteMessages().add(site, message.build());
+        }
+    }
+
+    /** Tells an origin that its attempt has no reservation here. A deposed leader could be wrong about that. */
+    public void sendGone(String origin, Attempt attempt) {
+        requireLeadership();
+        send(
+                origin,
+                SiteMessage.newBuilder()
+                        .setStatus(PlacementStatus.newBuilder()
+                                .setAttempt(attempt)
+                                .setPhase(PlacementPhase.PLACEMENT_PHASE_GONE)));
+    }
+
+    /** Sends a message that states nothing about the ledger to another site, without waiting for a commit. */
+    public void sendImmediately(String site, SiteMessage.Builder message) {
+        sendableMessages.add(site, message.build());
+    }
+
+    /** Sends to a node of this site once every record written so far has committed. */
+    public void sendToNode(int nodeIndex, Frame.Builder frame) {
+        output.getNodeFrames().add(new Output.NodeFrame(nodeIndex, frame.build()));
+    }
+
+    public void scheduleAt(long dueNanos, Runnable callback) {
+        timers.add(dueNanos, callback);
+    }
+
+    public void schedule(long delayNanos, Runnable callback) {
+        timers.add(nowNanos + delayNanos, callback);
+    }
+
+    public TimerQueue getTimers() {
+        return timers;
+    }
+
+    public void setTime(long newNowNanos) {
+        if (newNowNanos - nowNanos > PAUSE_THRESHOLD) {
+            runningSinceNanos = newNowNanos;
+        }
+        nowNanos = newNowNanos;
+    }
+
+    public @Nullable SiteMessage pollLocalMessage() {
+        return localMessages.poll();
+    }
+
+    /** Returns the messages that wait for no commit. */
+    public SiteMessages getSendableMessages() {
+        return sendableMessages;
+    }
+
+    public @Nullable Output takeOutput() {
+        if (output.isEmpty()) {
+            return null;
+        }
+        Output taken = output;
+        taken.closeEntry();
+        output = new Output();
+        return taken;
+    }
+}

@@ -1,0 +1,70 @@
+package io.edgebid.core.leader;
+
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LedgerBatch;
+import io.edgebid.core.proto.LedgerRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the leader decided since the previous output. The runtime releases the messages only once this output's records
+ * and all earlier ones have committed.
+ */
+public final class Output {
+    /** An entry ends at the first transaction boundary past this size. */
+    private static final int TARGET_ENTRY_BYTES = 64 << 10;
+
+    /** A frame for a node of this site. */
+    public record NodeFrame(int node, Frame frame) {}
+
+    private final List<LedgerBatch> entries = new ArrayList<>();
+    private final LedgerBatch.Builder openEntry = LedgerBatch.newBuilder();
+    private final SiteMessages siteMessages = new SiteMessages();
+    private final List<NodeFrame> nodeFrames = new ArrayList<>();
+    private int openEntryBytes;
+    private boolean leadershipRequired;
+
+    public List<LedgerBatch> getEntries() {
+        return entries;
+    }
+
+    public SiteMessages getSiteMessages() {
+        return siteMessages;
+    }
+
+    public List<NodeFrame> getNodeFrames() {
+        return nodeFrames;
+    }
+
+    /** Returns whether a quorum must confirm the leadership first, which committing an entry also does. */
+    public boolean isLeadershipRequired() {
+        return leadershipRequired;
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty() && openEntryBytes == 0 && siteMessages.isEmpty() && nodeFrames.isEmpty();
+    }
+
+    void addRecord(LedgerRecord record) {
+        openEntry.addRecords(record);
+        openEntryBytes += record.getSerializedSize();
+    }
+
+    void requireLeadership() {
+        leadershipRequired = true;
+    }
+
+    void endTransaction() {
+        if (openEntryBytes >= TARGET_ENTRY_BYTES) {
+            closeEntry();
+        }
+    }
+
+    void closeEntry() {
+        if (openEntryBytes > 0) {
+            entries.add(openEntry.build());
+            openEntry.clear();
+            openEntryBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.edgebid.core.leader;
+
+import io.edgebid.core.proto.SiteMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Outgoing messages grouped by site, so that each site gets one envelope. */
+public final class SiteMessages {
+    private final Map<String, List<SiteMessage>> bySite = new LinkedHashMap<>();
+
+    public void add(String site, SiteMessage message) {
+        bySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(message);
+    }
+
+    public void addAll(SiteMessages other) {
+        other.bySite.forEach((site, messages) -> messages.forEach(message -> add(site, message)));
+    }
+
+    public void drain(BiConsumer<String, List<SiteMessage>> consumer) {
+        bySite.forEach(consumer);
+        bySite.clear();
+    }
+
+    public boolean isEmpty() {
+        return bySite.isEmpty();
+    }
+}

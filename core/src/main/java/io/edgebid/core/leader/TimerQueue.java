@@ -1,0 +1,39 @@
+package io.edgebid.core.leader;
+
+import io.edgebid.core.model.Timing;
+import java.util.ArrayDeque;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Callbacks ordered by due time, then by the order in which they were added. */
+public final class TimerQueue {
+    /** Due times are rounded up to this, so that the timers of a burst share wake-ups. */
+    private static final long RESOLUTION = Timing.fromMillis(5);
+
+    private final NavigableMap<Long, Queue<Runnable>> callbacksByDueNanos = new TreeMap<>();
+
+    void add(long dueNanos, Runnable callback) {
+        long roundedNanos = Math.ceilDiv(dueNanos, RESOLUTION) * RESOLUTION;
+        callbacksByDueNanos
+                .computeIfAbsent(roundedNanos, _ -> new ArrayDeque<>())
+                .add(callback);
+    }
+
+    public long getNextDueNanos() {
+        return callbacksByDueNanos.isEmpty() ? Long.MAX_VALUE : callbacksByDueNanos.firstKey();
+    }
+
+    public @Nullable Runnable pollDue(long nowNanos) {
+        if (getNextDueNanos() > nowNanos) {
+            return null;
+        }
+        Queue<Runnable> callbacks = callbacksByDueNanos.firstEntry().getValue();
+        Runnable callback = callbacks.remove();
+        if (callbacks.isEmpty()) {
+            callbacksByDueNanos.pollFirstEntry();
+        }
+        return callback;
+    }
+}

@@ -1,0 +1,125 @@
+package io.edgebid.core.lease;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LeaderTime;
+import io.edgebid.core.proto.WitnessReply;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The evidence that an origin has about one generation: whether to revoke it, and when its grants are over. */
+final class HostMonitor {
+    /**
+     * Longer than a renewal interval plus a 2 s outage. Waiting this long costs nothing, since the last grant has to be
+     * waited out anyway.
+     */
+    private static final long ORIGIN_SILENCE = Timing.fromMillis(3700);
+
+    private static final long WITNESS_SILENCE = Timing.fromMillis(3000);
+    /** A host that only the witnesses can reach is useless, since the task's stream comes from the origin. */
+    private static final long LINK_SILENCE = Timing.fromMillis(10_000);
+
+    private static final long SUSPICION_SILENCE = Timing.fromMillis(2000);
+    /** An origin that was itself cut off gives the host this long to reach it again. */
+    private static final long MIN_CONTACT = Timing.fromMillis(1200);
+
+    private static final long REPLY_LIFETIME = Timing.fromMillis(1000);
+    private static final long QUERY_INTERVAL = Timing.fromMillis(150);
+
+    private static final class Testimony {
+        long contactStartNanos;
+        long replyNanos = Timing.NEVER;
+        long silenceNanos;
+        long grantExpiryNanos = Long.MAX_VALUE;
+    }
+
+    private final LeaderContext context;
+    private final Peer host;
+    private final Map<String, Testimony> testimonies = new HashMap<>();
+    private long heardNanos;
+    private long grantNanos;
+    private long queryNanos = Timing.NEVER;
+
+    HostMonitor(LeaderContext context, Peer host) {
+        this.context = context;
+        this.host = host;
+        this.heardNanos = context.getStartNanos();
+        this.grantNanos = context.getStartNanos();
+    }
+
+    void recordContact() {
+        heardNanos = context.getNowNanos();
+    }
+
+    /** Returns the host's clock reading from which a new grant counts. */
+    LeaderTime recordGrant() {
+        grantNanos = Math.max(grantNanos, host.getReceiptNanos());
+        return host.getLatestTime();
+    }
+
+    void recordReply(String witness, WitnessReply reply) {
+        Testimony testimony = getTestimony(witness);
+        if (context.getAge(testimony.replyNanos) > REPLY_LIFETIME) {
+            testimony.contactStartNanos = context.getNowNanos();
+        }
+        testimony.replyNanos = context.getNowNanos();
+        testimony.silenceNanos = reply.getSilenceNanos();
+        if (reply.getRevoked()) {
+            testimony.grantExpiryNanos = Math.min(
+                    testimony.grantExpiryNanos, context.getNowNanos() + Timing.addDrift(reply.getRemainingNanos()));
+        }
+    }
+
+    boolean isSuspected() {
+        return getLinkSilence() >= SUSPICION_SILENCE;
+    }
+
+    /** Returns whether the witnesses may be asked again, and if so counts them as asked. */
+    boolean tryStartQuery() {
+        if (context.getAge(queryNanos) < QUERY_INTERVAL) {
+            return false;
+        }
+        queryNanos = context.getNowNanos();
+        return true;
+    }
+
+    /** Replies from the witnesses also show that the origin is connected, so that its own silence counts. */
+    boolean isRevocationJustified(Generation generation) {
+        List<String> witnesses = generation.getWitnessesList();
+        boolean hostLost = context.getObservedAge(heardNanos) >= ORIGIN_SILENCE
+                && Majority.isSatisfied(
+                        witnesses,
+                        witness -> hasContact(witness, MIN_CONTACT)
+                                && getTestimony(witness).silenceNanos >= WITNESS_SILENCE);
+        boolean linkLost = getLinkSilence() >= LINK_SILENCE
+                && Majority.isSatisfied(witnesses, witness -> hasContact(witness, LINK_SILENCE - SUSPICION_SILENCE));
+        return hostLost || linkLost;
+    }
+
+    /** Returns whether no grant of the revoked generation, from the origin or from a majority, can be in force. */
+    boolean areGrantsOver(Generation generation) {
+        Predicate<String> isOver = witness -> getTestimony(witness).grantExpiryNanos <= context.getNowNanos();
+        return context.getAge(grantNanos) > Timing.addDrift(Timing.SITE_LEASE)
+                && Majority.isSatisfied(generation.getWitnessesList(), isOver)
+                && Majority.isSatisfied(generation.getPreviousWitnessesList(), isOver);
+    }
+
+    private long getLinkSilence() {
+        long unansweredSinceNanos = context.getNowNanos() - host.getSilenceNanos(context.getNowNanos());
+        return context.getObservedAge(Math.min(heardNanos, unansweredSinceNanos));
+    }
+
+    private boolean hasContact(String witness, long durationNanos) {
+        Testimony testimony = getTestimony(witness);
+        return context.getAge(testimony.replyNanos) <= REPLY_LIFETIME
+                && context.getAge(testimony.contactStartNanos) >= durationNanos;
+    }
+
+    private Testimony getTestimony(String witness) {
+        return testimonies.computeIfAbsent(witness, _ -> new Testimony());
+    }
+}

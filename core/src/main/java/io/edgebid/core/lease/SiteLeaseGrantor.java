@@ -1,0 +1,190 @@
+package io.edgebid.core.lease;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LeaseGrant;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LeaseRequest;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.WitnessReply;
+import io.edgebid.core.proto.WitnessRequest;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An origin's side of the site leases: one generation per host at a time, granted until it is revoked. */
+public final class SiteLeaseGrantor {
+    /** Told about the two steps of a revocation. */
+    public interface Listener {
+        /** The host gets no more grants, but may still be running its tasks. */
+        void onLeaseRevoked(String host);
+
+        /** The host runs none of this origin's tasks, and never will again under this generation. */
+        void onLeaseOver(String host);
+    }
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final WitnessSelector witnessSelector;
+    private final Map<String, HostMonitor> monitorsByHost = new HashMap<>();
+    private final Set<String> hostsAwaitingRenewal = new LinkedHashSet<>();
+
+    public SiteLeaseGrantor(LeaderContext context, PeerTable peers) {
+        this.context = context;
+        this.peers = peers;
+        this.witnessSelector = new WitnessSelector(context, peers);
+    }
+
+    /** Returns whether a revocation is in progress, during which nothing may be placed at the host. */
+    public boolean isRevoked(String host) {
+        Generation generation = context.getLedger().findGrantedGeneration(host);
+        return generation != null && generation.getRevoked();
+    }
+
+    /** Makes sure that a generation covers a task about to be placed at the host. */
+    public void openGeneration(String host) {
+        if (context.getLedger().findGrantedGeneration(host) == null) {
+            writeGeneration(Generation.newBuilder()
+                    .setSite(host)
+                    .setId(context.generateId())
+                    .addAllWitnesses(witnessSelector.chooseWitnesses(host)));
+        }
+        if (!context.getLedger().getTasks().hasTasksAt(host)) {
+            getMonitor(host).recordContact();
+        }
+    }
+
+    /** Returns a grant to send with the current output, or null if the host has no generation in force. */
+    public @Nullable LeaseGrant createGrant(String host) {
+        Generation generation = context.getLedger().findGrantedGeneration(host);
+        if (generation == null || generation.getRevoked()) {
+            return null;
+        }
+        context.requireLeadership();
+        return LeaseGrant.newBuilder()
+                .setLease(toLeaseId(generation))
+                .setStart(getMonitor(host).recordGrant())
+                .addAllWitnesses(generation.getWitnessesList())
+                .setWitnessVersion(generation.getWitnessVersion())
+                .build();
+    }
+
+    public void handleLeaseRequest(String host, LeaseRequest request) {
+        Generation generation = context.getLedger().findGrantedGeneration(host);
+        if (generation == null
+                || generation.getRevoked()
+                || generation.getId() != request.getLease().getGenerationId()) {
+            return;
+        }
+        HostMonitor monitor = getMonitor(host);
+        if (generation.getPreviousWitnessesCount() > 0
+                && request.getWitnessVersion() == generation.getWitnessVersion()) {
+            // Whatever the host accepted from the previous witnesses began before this request, so a grant covers it.
+            monitor.recordGrant();
+            writeGeneration(generation.toBuilder().clearPreviousWitnesses());
+        }
+        if (monitor.isSuspected()) {
+            sendGrant(host);
+        } else {
+            // Renewals wait for the tick, so that one confirmation of leadership serves many.
+            hostsAwaitingRenewal.add(host);
+        }
+        monitor.recordContact();
+    }
+
+    public void handleWitnessReply(String witness, WitnessReply reply) {
+        Generation generation =
+                context.getLedger().findGrantedGeneration(reply.getLease().getHost());
+        if (generation != null && reply.getLease().equals(toLeaseId(generation))) {
+            getMonitor(generation.getSite()).recordReply(witness, reply);
+        }
+    }
+
+    public void tick(Listener listener) {
+        hostsAwaitingRenewal.forEach(this::sendGrant);
+        hostsAwaitingRenewal.clear();
+        for (Generation generation : context.getLedger().listGrantedGenerations()) {
+            String host = generation.getSite();
+            HostMonitor monitor = getMonitor(host);
+            if (generation.getRevoked()) {
+                continueRevocation(generation, listener);
+            } else if (!monitor.isSuspected() || !context.getLedger().getTasks().hasTasksAt(host)) {
+                witnessSelector.replaceSilentWitness(generation);
+            } else if (monitor.isRevocationJustified(generation)) {
+                askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true)));
+                listener.onLeaseRevoked(host);
+            } else if (monitor.tryStartQuery()) {
+                askWitnesses(generation);
+            }
+        }
+    }
+
+    /** Stops waiting for a site that an operator has declared permanently stopped, as a host and as a witness. */
+    public void removeSite(String site) {
+        Predicate<String> isOther = witness -> !witness.equals(site);
+        for (Generation generation : context.getLedger().listGrantedGenerations()) {
+            Generation.Builder changed = generation.toBuilder().clearWitnesses().clearPreviousWitnesses();
+            if (generation.getSite().equals(site)) {
+                changed.setRevoked(true);
+            } else {
+                generation.getWitnessesList().stream().filter(isOther).forEach(changed::addWitnesses);
+                generation.getPreviousWitnessesList().stream().filter(isOther).forEach(changed::addPreviousWitnesses);
+            }
+            writeGeneration(changed);
+        }
+    }
+
+    private void continueRevocation(Generation generation, Listener listener) {
+        String host = generation.getSite();
+        HostMonitor monitor = getMonitor(host);
+        if (monitor.areGrantsOver(generation)) {
+            listener.onLeaseOver(host);
+            context.write(LedgerRecord.newBuilder().setRemoveGrantedGenerationSite(host));
+            monitorsByHost.remove(host);
+        } else if (monitor.tryStartQuery()) {
+            askWitnesses(generation);
+        }
+    }
+
+    private void askWitnesses(Generation generation) {
+        WitnessRequest request = WitnessRequest.newBuilder()
+                .setLease(toLeaseId(generation))
+                .setRevoke(generation.getRevoked())
+                .build();
+        Stream.concat(generation.getWitnessesList().stream(), generation.getPreviousWitnessesList().stream())
+                .distinct()
+                .forEach(witness ->
+                        context.send(witness, SiteMessage.newBuilder().setWitnessRequest(request)));
+    }
+
+    private void sendGrant(String host) {
+        LeaseGrant grant = createGrant(host);
+        if (grant != null) {
+            context.send(host, SiteMessage.newBuilder().setLeaseGrant(grant));
+        }
+    }
+
+    private Generation writeGeneration(Generation.Builder builder) {
+        Generation generation = builder.build();
+        context.write(LedgerRecord.newBuilder().setPutGrantedGeneration(generation));
+        return generation;
+    }
+
+    private HostMonitor getMonitor(String host) {
+        return monitorsByHost.computeIfAbsent(host, _ -> new HostMonitor(context, peers.getPeer(host)));
+    }
+
+    private LeaseId toLeaseId(Generation generation) {
+        return LeaseId.newBuilder()
+                .setOrigin(context.getSiteId())
+                .setHost(generation.getSite())
+                .setGenerationId(generation.getId())
+                .build();
+    }
+}

@@ -1,0 +1,142 @@
+package io.edgebid.core.lease;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LeaseGrant;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LeaseRequest;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
+import io.edgebid.core.proto.SiteMessage;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A host's side of the site leases: renews each with its origin or, failing that, with most of its witnesses. */
+public final class SiteLeaseHolder {
+    private static final long RENEWAL_AGE = Timing.fromMillis(1000);
+    private static final long WITNESS_AGE = Timing.fromMillis(1500);
+    private static final long RETRY_INTERVAL = Timing.fromMillis(250);
+    /** Workers learn of a renewal with their next heartbeat, which is too late for a lease older than this. */
+    private static final long URGENT_AGE = Timing.fromMillis(2500);
+
+    private static final class Renewal {
+        final Map<String, Long> witnessStartNanos = new HashMap<>();
+        long generationId;
+        long startNanos = Timing.NEVER;
+        long requestNanos = Timing.NEVER;
+    }
+
+    private final LeaderContext context;
+    private final Map<String, Renewal> renewalsByOrigin = new HashMap<>();
+
+    public SiteLeaseHolder(LeaderContext context) {
+        this.context = context;
+    }
+
+    public LeaseId getLeaseId(ReservationOrBuilder reservation) {
+        return createLeaseId(reservation.getOrigin(), reservation.getGenerationId());
+    }
+
+    /** Returns when the lease ends on this leader's clock. */
+    public long getExpiryNanos(LeaseId lease) {
+        Renewal renewal = getRenewal(lease.getOrigin());
+        return renewal.generationId == lease.getGenerationId() ? renewal.startNanos + Timing.SITE_LEASE : Timing.NEVER;
+    }
+
+    /** Returns whether the grant renewed a lease that was close to its end or past it. */
+    public boolean handleGrant(String grantor, LeaseGrant grant) {
+        LeaseId lease = grant.getLease();
+        boolean fromOrigin = grantor.equals(lease.getOrigin());
+        if (fromOrigin) {
+            storeGeneration(grant);
+        }
+        Generation generation = context.getLedger().findHeldGeneration(lease.getOrigin());
+        // A reading of another leader's clock says nothing about this one.
+        if (generation == null
+                || generation.getId() != lease.getGenerationId()
+                || grant.getStart().getTerm() != context.getLedger().getTerm()) {
+            return false;
+        }
+        Renewal renewal = getRenewal(lease.getOrigin());
+        if (renewal.generationId != generation.getId()) {
+            renewal.generationId = generation.getId();
+            renewal.startNanos = Timing.NEVER;
+            renewal.witnessStartNanos.clear();
+        }
+        long startNanos = grant.getStart().getNanos();
+        if (!fromOrigin) {
+            renewal.witnessStartNanos.merge(grantor, startNanos, Math::max);
+            startNanos = Majority.findLatestTime(
+                    generation.getWitnessesList(),
+                    witness -> renewal.witnessStartNanos.getOrDefault(witness, Timing.NEVER));
+        }
+        if (startNanos <= renewal.startNanos) {
+            return false;
+        }
+        boolean urgent = context.getAge(renewal.startNanos) > URGENT_AGE;
+        renewal.startNanos = startNanos;
+        return urgent;
+    }
+
+    /** Asks for the renewals that are due. {@code describe} gives the status that the origin gets for each task. */
+    public void tick(Function<Reservation, PlacementStatus> describe) {
+        ReservationTable reservations = context.getLedger().getReservations();
+        for (String origin : reservations.listHostedOrigins()) {
+            Generation generation = context.getLedger().findHeldGeneration(origin);
+            if (generation == null) {
+                continue;
+            }
+            Renewal renewal = getRenewal(origin);
+            long age = context.getAge(renewal.generationId == generation.getId() ? renewal.startNanos : Timing.NEVER);
+            if (age < RENEWAL_AGE || context.getAge(renewal.requestNanos) < RETRY_INTERVAL) {
+                continue;
+            }
+            renewal.requestNanos = context.getNowNanos();
+            LeaseRequest.Builder request = LeaseRequest.newBuilder()
+                    .setLease(createLeaseId(origin, generation.getId()))
+                    .setWitnessVersion(generation.getWitnessVersion());
+            if (age >= WITNESS_AGE) {
+                generation
+                        .getWitnessesList()
+                        .forEach(witness ->
+                                context.send(witness, SiteMessage.newBuilder().setLeaseRequest(request)));
+            }
+            reservations.listHosted(origin).forEach(reservation -> request.addStatuses(describe.apply(reservation)));
+            context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request));
+        }
+    }
+
+    /** Durable, so that a later leader finds the witnesses without the origin, and never asks replaced ones. */
+    private void storeGeneration(LeaseGrant grant) {
+        LeaseId lease = grant.getLease();
+        Generation stored = context.getLedger().findHeldGeneration(lease.getOrigin());
+        if (stored == null
+                || stored.getId() < lease.getGenerationId()
+                || (stored.getId() == lease.getGenerationId()
+                        && stored.getWitnessVersion() < grant.getWitnessVersion())) {
+            context.write(LedgerRecord.newBuilder()
+                    .setPutHeldGeneration(Generation.newBuilder()
+                            .setSite(lease.getOrigin())
+                            .setId(lease.getGenerationId())
+                            .addAllWitnesses(grant.getWitnessesList())
+                            .setWitnessVersion(grant.getWitnessVersion())));
+        }
+    }
+
+    private Renewal getRenewal(String origin) {
+        return renewalsByOrigin.computeIfAbsent(origin, _ -> new Renewal());
+    }
+
+    private LeaseId createLeaseId(String origin, long generationId) {
+        return LeaseId.newBuilder()
+                .setOrigin(origin)
+                .setHost(context.getSiteId())
+                .setGenerationId(generationId)
+                .build();
+    }
+}

@@ -1,0 +1,90 @@
+package io.edgebid.core.lease;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LedgerRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the third sites that can renew a host's lease while its origin is unreachable. */
+final class WitnessSelector {
+    private static final int WITNESS_COUNT = 3;
+    private static final long REPLACEMENT_SILENCE = Timing.fromMillis(10_000);
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+
+    WitnessSelector(LeaderContext context, PeerTable peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    /** Returns three witnesses, or one or none in a smaller city: a majority of two would need both. */
+    List<String> chooseWitnesses(String host) {
+        List<String> witnesses = new ArrayList<>();
+        while (witnesses.size() < WITNESS_COUNT) {
+            Peer witness = chooseWitness(host, witnesses);
+            if (witness == null) {
+                return witnesses.stream().limit(1).toList();
+            }
+            witnesses.add(witness.getId());
+        }
+        return List.copyOf(witnesses);
+    }
+
+    /** Replaces a witness that has long been silent. Until the host acknowledges that, a revocation needs both sets. */
+    void replaceSilentWitness(Generation generation) {
+        if (generation.getPreviousWitnessesCount() > 0) {
+            return;
+        }
+        for (int index = 0; index < generation.getWitnessesCount(); index++) {
+            long silenceNanos = peers.getPeer(generation.getWitnesses(index)).getSilenceNanos(context.getNowNanos());
+            if (Math.min(silenceNanos, context.getObservedAge(Timing.NEVER)) < REPLACEMENT_SILENCE) {
+                continue;
+            }
+            Peer replacement = chooseWitness(generation.getSite(), generation.getWitnessesList());
+            if (replacement != null && !peers.isSilent(replacement)) {
+                context.write(LedgerRecord.newBuilder()
+                        .setPutGrantedGeneration(generation.toBuilder()
+                                .setWitnesses(index, replacement.getId())
+                                .addAllPreviousWitnesses(generation.getWitnessesList())
+                                .setWitnessVersion(generation.getWitnessVersion() + 1)));
+            }
+            return;
+        }
+    }
+
+    /** Prefers a site that replies, then one whose district would not fail together with the others involved. */
+    private @Nullable Peer chooseWitness(String host, List<String> chosen) {
+        List<Peer> candidates = peers.getCandidates();
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        String originDistrict = context.getSite().district();
+        Set<String> districts = new HashSet<>();
+        districts.add(peers.getPeer(host).getSite().district());
+        chosen.forEach(witness -> districts.add(peers.getPeer(witness).getSite().district()));
+        Peer best = null;
+        int bestPenalty = Integer.MAX_VALUE;
+        int offset = context.getRandom().nextInt(candidates.size());
+        for (int index = 0; index < candidates.size() && bestPenalty > 0; index++) {
+            Peer peer = candidates.get((offset + index) % candidates.size());
+            String district = peer.getSite().district();
+            int penalty = peers.isSilent(peer) ? 4 : 0;
+            if (!district.isEmpty()) {
+                penalty += (district.equals(originDistrict) ? 2 : 0) + (districts.contains(district) ? 1 : 0);
+            }
+            if (penalty < bestPenalty && !peer.getId().equals(host) && !chosen.contains(peer.getId())) {
+                best = peer;
+                bestPenalty = penalty;
+            }
+        }
+        return best;
+    }
+}

@@ -1,0 +1,264 @@
+package io.edgebid.core.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.SiteLeaseDuration;
+import io.edgebid.core.proto.StopExecution;
+import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.WorkerCommand;
+import io.edgebid.core.proto.WorkerRecord;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of the worker leases: who is alive, the ordered commands that carry the grants, and when a lease is
+ * certainly over.
+ */
+public final class WorkerLeases {
+    /** New tasks avoid a worker that has missed two heartbeats, or left an instruction unanswered for as long as one. */
+    private static final long REPORT_TIMEOUT = Timing.fromMillis(1200);
+
+    private static final long INSTRUCTION_TIMEOUT = Timing.fromMillis(500);
+    /** How long a live worker may take to notice a new leader. */
+    private static final long FIRST_REPORT_TIMEOUT = Timing.fromMillis(150);
+
+    private static final class Session {
+        final int node;
+        final List<Integer> machines = new ArrayList<>();
+        final Set<LeaseId> siteLeases = new LinkedHashSet<>();
+        WorkerCommand.@Nullable Builder command;
+        long incarnation;
+        boolean registered;
+        long reportSentNanos;
+        long reportReceiptNanos = Timing.NEVER;
+        long unansweredSinceNanos = Timing.NEVER;
+        long grantNanos;
+        boolean renewalDue;
+
+        Session(int node, long grantNanos) {
+            this.node = node;
+            this.grantNanos = grantNanos;
+        }
+    }
+
+    private final LeaderContext context;
+    private final SiteLeaseHolder siteLeases;
+    private final Map<Integer, Session> sessionsByNode = new LinkedHashMap<>();
+    private final List<Session> sessionsByMachine = new ArrayList<>();
+    private final List<Session> sessionsWithCommand = new ArrayList<>();
+    private long sequenceNumber;
+
+    public WorkerLeases(LeaderContext context, SiteLeaseHolder siteLeases) {
+        this.context = context;
+        this.siteLeases = siteLeases;
+        for (Machine machine : context.getSite().machines()) {
+            Session session =
+                    sessionsByNode.computeIfAbsent(machine.node(), node -> new Session(node, context.getStartNanos()));
+            session.machines.add(sessionsByMachine.size());
+            sessionsByMachine.add(session);
+        }
+    }
+
+    /** Returns whether the report comes from the incarnation that holds the node's lease. */
+    public boolean handleReport(int node, WorkerReport report) {
+        Session session = sessionsByNode.get(node);
+        if (session == null) {
+            return false;
+        }
+        boolean wasAvailable = isAvailable(session);
+        if (report.getIncarnation() != session.incarnation || report.getSentNanos() >= session.reportSentNanos) {
+            session.incarnation = report.getIncarnation();
+            session.reportSentNanos = report.getSentNanos();
+            session.reportReceiptNanos = context.getNowNanos();
+            session.unansweredSinceNanos = Timing.NEVER;
+        }
+        // A new incarnation waits for the lease of the previous one, whose process may only be paused.
+        WorkerRecord record = context.getLedger().findWorker(node);
+        session.registered = record != null && record.getIncarnation() == session.incarnation;
+        if (record == null) {
+            register(session);
+        } else if (!wasAvailable) {
+            renew(session);
+        } else if (report.getHeartbeat()) {
+            session.renewalDue = true;
+        }
+        return session.registered;
+    }
+
+    /** Renews the leases asked for since the last tick, together, and returns the machines whose lease is now over. */
+    public List<Integer> tick() {
+        List<Integer> lapsedMachines = new ArrayList<>();
+        for (Session session : sessionsByNode.values()) {
+            if (session.renewalDue) {
+                renew(session);
+            }
+            if (hasLapsed(session)) {
+                lapsedMachines.addAll(session.machines);
+            }
+        }
+        return lapsedMachines;
+    }
+
+    /** Frees the lapsed leases for the next incarnation. The caller has cleared their executions from the ledger. */
+    public void removeLapsedWorkers() {
+        for (Session session : sessionsByNode.values()) {
+            if (hasLapsed(session)) {
+                context.write(LedgerRecord.newBuilder().setRemoveWorkerNode(session.node));
+                session.registered = false;
+                if (context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT) {
+                    register(session);
+                }
+            }
+        }
+    }
+
+    /** Passes on the current site leases without waiting for the next heartbeats. */
+    public void renewAll() {
+        sessionsByNode.values().forEach(this::renew);
+    }
+
+    /** Returns whether a task placed on the machine is likely to start at once. */
+    public boolean isAvailable(int machine) {
+        return isAvailable(sessionsByMachine.get(machine));
+    }
+
+    /** Returns whether the machine has had time to answer this leader and has not. */
+    public boolean isSilent(int machine) {
+        return !isAvailable(machine) && context.getObservedAge(Timing.NEVER) > FIRST_REPORT_TIMEOUT;
+    }
+
+    /** Returns whether no process holds the lease of the machine's node. */
+    public boolean isDead(int machine) {
+        return context.getLedger().findWorker(sessionsByMachine.get(machine).node) == null;
+    }
+
+    /** Returns whether the node's heartbeats reach this leader. */
+    public boolean isReporting(int node) {
+        Session session = sessionsByNode.get(node);
+        return session != null
+                && context.getAge(session.reportReceiptNanos) < Timing.WORKER_HEARTBEAT_INTERVAL + FIRST_REPORT_TIMEOUT;
+    }
+
+    public void startExecution(Assignment assignment) {
+        Session session = sessionsByMachine.get(assignment.getMachine());
+        if (assignment.hasLease()) {
+            session.siteLeases.add(assignment.getLease());
+        }
+        instruct(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
+    }
+
+    public void stopExecution(Reservation reservation, StopReason reason) {
+        instruct(sessionsByMachine.get(reservation.getMachine()))
+                .addStops(StopExecution.newBuilder()
+                        .setExecutionId(reservation.getExecutionId())
+                        .setReason(reason));
+    }
+
+    public void forgetExecution(int node, long executionId) {
+        getCommand(requireNonNull(sessionsByNode.get(node))).addForgetExecutionIds(executionId);
+    }
+
+    /** Sends each worker one command with everything decided for it since the last call. */
+    public void flush() {
+        for (Session session : sessionsWithCommand) {
+            WorkerCommand.Builder command = requireNonNull(session.command);
+            if (session.registered) {
+                if (command.getWorkerLeaseNanos() > 0) {
+                    addGrant(session, command);
+                }
+                sequenceNumber++;
+                command.setTerm(context.getLedger().getTerm())
+                        .setSequenceNumber(sequenceNumber)
+                        .setIncarnation(session.incarnation);
+                context.sendToNode(session.node, Frame.newBuilder().setWorkerCommand(command));
+            }
+            session.command = null;
+            session.siteLeases.clear();
+        }
+        sessionsWithCommand.clear();
+    }
+
+    /** The worker counts from when it sent its report, and this leader from the later moment when that arrived. */
+    private void addGrant(Session session, WorkerCommand.Builder command) {
+        context.requireLeadership();
+        session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
+        command.setLeaseStartNanos(session.reportSentNanos);
+        for (LeaseId lease : session.siteLeases) {
+            long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
+            if (durationNanos > 0) {
+                command.addSiteLeases(
+                        SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(durationNanos));
+            }
+        }
+    }
+
+    private boolean isAvailable(Session session) {
+        return session.registered
+                && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT
+                && (session.unansweredSinceNanos == Timing.NEVER
+                        || context.getAge(session.unansweredSinceNanos) < INSTRUCTION_TIMEOUT);
+    }
+
+    /** A leader that was paused first gives its workers time to report, so that their tasks restart where they are. */
+    private boolean hasLapsed(Session session) {
+        return context.getAge(session.grantNanos) > Timing.addDrift(Timing.WORKER_LEASE)
+                && context.getObservedAge(Timing.NEVER) > REPORT_TIMEOUT
+                && context.getLedger().findWorker(session.node) != null;
+    }
+
+    private void register(Session session) {
+        context.write(LedgerRecord.newBuilder()
+                .setPutWorker(WorkerRecord.newBuilder().setNode(session.node).setIncarnation(session.incarnation)));
+        session.registered = true;
+        session.grantNanos = session.reportReceiptNanos;
+        session.unansweredSinceNanos = Timing.NEVER;
+        // Instructions for the previous incarnation name executions that the ledger no longer has.
+        getCommand(session).clear();
+        renew(session);
+    }
+
+    private void renew(Session session) {
+        session.renewalDue = false;
+        if (!session.registered) {
+            return;
+        }
+        session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
+        getCommand(session).setWorkerLeaseNanos(Timing.WORKER_LEASE);
+        for (int machine : session.machines) {
+            for (Reservation reservation : context.getLedger().getReservations().listHostedOnMachine(machine)) {
+                if (reservation.getGenerationId() != 0) {
+                    session.siteLeases.add(siteLeases.getLeaseId(reservation));
+                }
+            }
+        }
+    }
+
+    private WorkerCommand.Builder instruct(Session session) {
+        if (session.unansweredSinceNanos == Timing.NEVER) {
+            session.unansweredSinceNanos = context.getNowNanos();
+        }
+        return getCommand(session);
+    }
+
+    private WorkerCommand.Builder getCommand(Session session) {
+        if (session.command == null) {
+            session.command = WorkerCommand.newBuilder();
+            sessionsWithCommand.add(session);
+        }
+        return session.command;
+    }
+}

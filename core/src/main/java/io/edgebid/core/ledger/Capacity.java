@@ -1,0 +1,147 @@
+package io.edgebid.core.ledger;
+
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import java.util.function.IntPredicate;
+
+/** Held and committed resources, and the rule {@code committed + held <= capacity}. */
+public final class Capacity {
+    /** Bounds the tasks that declare no slots and no memory. */
+    static final int MAX_TASKS_PER_MACHINE = 1024;
+
+    private final Site site;
+    private final Resources total;
+    private final Usage committed;
+    private final Usage reserved;
+
+    Capacity(Site site) {
+        this.site = site;
+        this.total = site.sumCapacity();
+        this.committed = new Usage(site.machines().size());
+        this.reserved = new Usage(site.machines().size());
+    }
+
+    public Resources getTotal() {
+        return total;
+    }
+
+    public Resources getCommitted() {
+        return committed.sum;
+    }
+
+    public Resources getHeld() {
+        return reserved.sum.minus(committed.sum);
+    }
+
+    public Resources getFree() {
+        return total.minus(reserved.sum);
+    }
+
+    /** Returns the held and committed fraction of the scarcest resource. */
+    public double getUtilization() {
+        return reserved.sum.getDominantShare(total);
+    }
+
+    /** Finds the eligible machine that {@code demand} fills most, which keeps large gaps for large tasks. */
+    public Admission admit(Resources demand, IntPredicate isEligible) {
+        Admission admission = findMachine(reserved, demand, isEligible);
+        if (admission instanceof Admission.Declined
+                && findMachine(committed, demand, isEligible) instanceof Admission.Admitted) {
+            return new Admission.Declined(DeclineReason.DECLINE_REASON_HELD);
+        }
+        return admission;
+    }
+
+    /** Returns whether the site can commit this much more uplink, which belongs to no machine. */
+    public boolean hasUplink(long uplinkMbps) {
+        return hasUplink(reserved, uplinkMbps);
+    }
+
+    private boolean hasUplink(Usage usage, long uplinkMbps) {
+        return usage.sum.uplinkMbps() + uplinkMbps <= total.uplinkMbps();
+    }
+
+    public LoadReport.Builder describeFreeCapacity(IntPredicate isEligible) {
+        LoadReport.Builder report =
+                LoadReport.newBuilder().setFreeUplinkMbps(Math.max(0, getFree().uplinkMbps()));
+        for (int index = 0; index < site.machines().size(); index++) {
+            if (isEligible.test(index)) {
+                Machine machine = site.machines().get(index);
+                report.addFreeSlots((int) Math.max(0, machine.acceleratorSlots() - reserved.slots[index]));
+                report.addFreeMemoryMib((int) Math.max(0, machine.memoryMib() - reserved.memoryMib[index]));
+            }
+        }
+        return report;
+    }
+
+    private Admission findMachine(Usage usage, Resources demand, IntPredicate isEligible) {
+        if (!hasUplink(usage, demand.uplinkMbps())) {
+            return new Admission.Declined(DeclineReason.DECLINE_REASON_UPLINK);
+        }
+        DeclineReason reason = DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS;
+        int bestIndex = -1;
+        double bestRemainder = Double.MAX_VALUE;
+        for (int index = 0; index < site.machines().size(); index++) {
+            Machine machine = site.machines().get(index);
+            long slots = machine.acceleratorSlots() - usage.slots[index] - demand.acceleratorSlots();
+            long memoryMib = machine.memoryMib() - usage.memoryMib[index] - demand.memoryMib();
+            if (slots < 0 || usage.taskCounts[index] >= MAX_TASKS_PER_MACHINE || !isEligible.test(index)) {
+                continue;
+            }
+            if (memoryMib < 0) {
+                reason = DeclineReason.DECLINE_REASON_MEMORY;
+                continue;
+            }
+            double remainder = (double) slots / Math.max(1, machine.acceleratorSlots())
+                    + (double) memoryMib / Math.max(1, machine.memoryMib());
+            if (remainder < bestRemainder) {
+                bestRemainder = remainder;
+                bestIndex = index;
+            }
+        }
+        return bestIndex < 0 ? new Admission.Declined(reason) : new Admission.Admitted(bestIndex);
+    }
+
+    /** Adds the reservation's resources if {@code sign} is 1, and subtracts them if it is -1. */
+    void account(Reservation reservation, CapacityChange.Kind kind, int sign) {
+        reserved.account(reservation, sign);
+        if (kind == CapacityChange.Kind.COMMIT) {
+            committed.account(reservation, sign);
+        }
+    }
+
+    private static final class Usage {
+        final long[] slots;
+        final long[] memoryMib;
+        final int[] taskCounts;
+        Resources sum = Resources.ZERO;
+
+        Usage(int machineCount) {
+            slots = new long[machineCount];
+            memoryMib = new long[machineCount];
+            taskCounts = new int[machineCount];
+        }
+
+        void account(Reservation reservation, int sign) {
+            Resources amount = Resources.of(reservation.getSpec());
+            sum = sign > 0 ? sum.plus(amount) : sum.minus(amount);
+            if (reservation.getState() == ReservationState.RESERVATION_STATE_FORWARDING) {
+                return;
+            }
+            int machine = reservation.getMachine();
+            if (machine >= slots.length) {
+                throw new IllegalStateException(
+                        "the ledger has a task on machine %d, but the site declares only %d machines"
+                                .formatted(machine, slots.length));
+            }
+            slots[machine] += sign * amount.acceleratorSlots();
+            memoryMib[machine] += sign * amount.memoryMib();
+            taskCounts[machine] += sign;
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.edgebid.core.ledger;
+
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.LedgerSnapshot;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.WorkerRecord;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's replicated state. It changes only through {@link #apply} and {@link #startTerm}, identically on every
+ * replica. Only the creation times of rows are local, since clocks are never compared.
+ */
+public final class Ledger {
+    public static final int FORMAT_VERSION = 1;
+    public static final LedgerSnapshot EMPTY =
+            LedgerSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+
+    /** A forced recovery may lose the newest terms. Skipping this many keeps ids, which contain the term, unique. */
+    private static final int RECOVERY_TERM_GAP = 64;
+
+    /** Receives the records that rebuild a table, each with the local time of its row. */
+    interface RecordSink {
+        void accept(LedgerRecord.Builder record, long timeNanos);
+    }
+
+    private final Site site;
+    private final Consumer<CapacityChange> changeListener;
+    private final Capacity capacity;
+    private final ReservationTable reservations;
+    private final TaskTable tasks;
+    private final OutcomeTable outcomes = new OutcomeTable();
+    private final Map<Integer, WorkerRecord> workers = new LinkedHashMap<>();
+    private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
+    private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
+    private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
+    private long term;
+    private long groupEpoch;
+    private long changeCount;
+    private boolean loading = true;
+
+    private Ledger(Site site, LedgerSnapshot counters, Consumer<CapacityChange> changeListener) {
+        this.site = site;
+        this.changeListener = changeListener;
+        this.capacity = new Capacity(site);
+        this.tasks = new TaskTable(counters.getEpochFloor());
+        this.reservations = new ReservationTable(capacity, this::reportChange);
+        this.term = counters.getTerm();
+        this.groupEpoch = counters.getGroupEpoch();
+        this.changeCount = counters.getChangeCount();
+    }
+
+    public static Ledger restore(
+            Site site, LedgerSnapshot snapshot, long nowNanos, Consumer<CapacityChange> changeListener) {
+        if (snapshot.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "ledger format version must be %d, got %d".formatted(FORMAT_VERSION, snapshot.getFormatVersion()));
+        }
+        Ledger ledger = new Ledger(site, snapshot, changeListener);
+        snapshot.getRecordsList().forEach(record -> ledger.applyRecovered(record, nowNanos));
+        ledger.loading = false;
+        return ledger;
+    }
+
+    /** Returns an independent ledger with the same rows and times, which reports no changes. */
+    public Ledger copy() {
+        Ledger copy = new Ledger(site, describeCounters().build(), _ -> {});
+        export((record, timeNanos) -> copy.apply(record.build(), timeNanos));
+        return copy;
+    }
+
+    public LedgerSnapshot takeSnapshot() {
+        LedgerSnapshot.Builder snapshot = describeCounters();
+        export((record, _) -> snapshot.addRecords(record));
+        return snapshot.build();
+    }
+
+    public void startTerm(long newGroupEpoch) {
+        term += newGroupEpoch == groupEpoch ? 1 : RECOVERY_TERM_GAP;
+        groupEpoch = newGroupEpoch;
+    }
+
+    /** Applies a record of unknown age: a hold counts as overdue, and a retention period starts again. */
+    public void applyRecovered(LedgerRecord record, long nowNanos) {
+        apply(record, record.hasPutReservation() ? Timing.NEVER : nowNanos);
+    }
+
+    public void apply(LedgerRecord record, long timeNanos) {
+        switch (record.getChangeCase()) {
+            case PUT_RESERVATION -> reservations.put(record.getPutReservation(), timeNanos);
+            case REMOVE_RESERVATION_HOLD_ID -> reservations.remove(record.getRemoveReservationHoldId());
+            case PUT_TOMBSTONE ->
+                reservations.putTombstone(
+                        record.getPutTombstone().getOrigin(),
+                        record.getPutTombstone().getAttemptId());
+            case PUT_TASK -> tasks.put(record.getPutTask(), timeNanos);
+            case REMOVE_TASK_ID -> tasks.remove(record.getRemoveTaskId());
+            case PUT_OUTCOME -> outcomes.put(record.getPutOutcome(), timeNanos);
+            case REMOVE_OLDEST_OUTCOME_COUNT -> outcomes.removeOldest(record.getRemoveOldestOutcomeCount());
+            case PUT_WORKER -> workers.put(record.getPutWorker().getNode(), record.getPutWorker());
+            case REMOVE_WORKER_NODE -> workers.remove(record.getRemoveWorkerNode());
+            case PUT_GRANTED_GENERATION ->
+                grantedGenerations.put(record.getPutGrantedGeneration().getSite(), record.getPutGrantedGeneration());
+            case REMOVE_GRANTED_GENERATION_SITE -> grantedGenerations.remove(record.getRemoveGrantedGenerationSite());
+            case PUT_HELD_GENERATION ->
+                heldGenerations.put(record.getPutHeldGeneration().getSite(), record.getPutHeldGeneration());
+            case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
+            case CHANGE_NOT_SET ->
+                throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
+        }
+    }
+
+    /** Returns the number of the current leadership, which no other leader of this site has had. */
+    public long getTerm() {
+        return term;
+    }
+
+    /** Returns the number of changes to held or committed capacity so far. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    public Capacity getCapacity() {
+        return capacity;
+    }
+
+    public ReservationTable getReservations() {
+        return reservations;
+    }
+
+    public TaskTable getTasks() {
+        return tasks;
+    }
+
+    public OutcomeTable getOutcomes() {
+        return outcomes;
+    }
+
+    public @Nullable WorkerRecord findWorker(int node) {
+        return workers.get(node);
+    }
+
+    /** Finds the site lease that this site, as an origin, grants to {@code host}. */
+    public @Nullable Generation findGrantedGeneration(String host) {
+        return grantedGenerations.get(host);
+    }
+
+    public List<Generation> listGrantedGenerations() {
+        return List.copyOf(grantedGenerations.values());
+    }
+
+    /** Finds the newest site lease that this site, as a host, has had from {@code origin}. */
+    public @Nullable Generation findHeldGeneration(String origin) {
+        return heldGenerations.get(origin);
+    }
+
+    /** Returns whether this site, as a witness, has revoked the lease or a later one between the same sites. */
+    public boolean isRevoked(LeaseId lease) {
+        LeaseId revoked = revocations.get(toSitePair(lease));
+        return revoked != null && revoked.getGenerationId() >= lease.getGenerationId();
+    }
+
+    private static List<String> toSitePair(LeaseId lease) {
+        return List.of(lease.getOrigin(), lease.getHost());
+    }
+
+    private LedgerSnapshot.Builder describeCounters() {
+        return EMPTY.toBuilder()
+                .setTerm(term)
+                .setGroupEpoch(groupEpoch)
+                .setChangeCount(changeCount)
+                .setEpochFloor(tasks.getEpochFloor());
+    }
+
+    private void export(RecordSink sink) {
+        reservations.export(sink);
+        tasks.export(sink);
+        outcomes.export(sink);
+        Consumer<LedgerRecord.Builder> untimed = record -> sink.accept(record, Timing.NEVER);
+        workers.values().forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWorker(row)));
+        grantedGenerations
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutGrantedGeneration(row)));
+        heldGenerations
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutHeldGeneration(row)));
+        revocations
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutRevocation(row)));
+    }
+
+    private void reportChange(CapacityChange.Kind kind, Reservation reservation) {
+        if (loading) {
+            return;
+        }
+        boolean forwarding = reservation.getState() == ReservationState.RESERVATION_STATE_FORWARDING;
+        changeCount++;
+        changeListener.accept(new CapacityChange(
+                changeCount,
+                kind,
+                reservation.getId(),
+                reservation.getOrigin(),
+                reservation.getSpec().getId(),
+                forwarding ? null : reservation.getMachine(),
+                Resources.of(reservation.getSpec())));
+    }
+}

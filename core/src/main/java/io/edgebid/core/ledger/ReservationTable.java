@@ -1,0 +1,218 @@
+package io.edgebid.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.Tombstone;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A site's holds and commitments, keyed by hold id, and the tombstones of those that ended. */
+public final class ReservationTable {
+    /** Evicting a tombstone is safe: a revived hold has a new id, which no confirm quotes, and expires. */
+    private static final int MAX_TOMBSTONE_COUNT = 8192;
+
+    private record AttemptKey(String origin, long attemptId) {}
+
+    private final Capacity capacity;
+    private final BiConsumer<CapacityChange.Kind, Reservation> changeListener;
+    private final Map<Long, Reservation> byHoldId = new LinkedHashMap<>();
+    private final Map<AttemptKey, Reservation> byAttempt = new HashMap<>();
+    private final Map<Long, Reservation> byExecutionId = new HashMap<>();
+    private final GroupIndex<String, Long, Reservation> holdsByOrigin = new GroupIndex<>();
+    private final GroupIndex<String, Long, Reservation> hostedByOrigin = new GroupIndex<>();
+    private final GroupIndex<Integer, Long, Reservation> hostedByMachine = new GroupIndex<>();
+    private final SequencedMap<Long, Long> holdCreationNanos = new LinkedHashMap<>();
+    private final SequencedSet<AttemptKey> tombstones = new LinkedHashSet<>();
+
+    ReservationTable(Capacity capacity, BiConsumer<CapacityChange.Kind, Reservation> changeListener) {
+        this.capacity = capacity;
+        this.changeListener = changeListener;
+    }
+
+    /** Returns whether the reservation is unconfirmed, awarded or not. */
+    public static boolean isHold(Reservation reservation) {
+        return getKind(reservation) == CapacityChange.Kind.HOLD;
+    }
+
+    public static Attempt toAttempt(Reservation reservation) {
+        return Attempt.newBuilder()
+                .setTaskId(reservation.getSpec().getId())
+                .setId(reservation.getAttemptId())
+                .setHoldId(reservation.getHoldId())
+                .build();
+    }
+
+    public @Nullable Reservation findByHoldId(long holdId) {
+        return byHoldId.get(holdId);
+    }
+
+    public @Nullable Reservation findByAttemptId(String origin, long attemptId) {
+        return byAttempt.get(new AttemptKey(origin, attemptId));
+    }
+
+    /** Finds the reservation only if it is the very hold that {@code attempt} quotes. */
+    public @Nullable Reservation findByAttempt(String origin, Attempt attempt) {
+        Reservation reservation = findByAttemptId(origin, attempt.getId());
+        return reservation != null && reservation.getHoldId() == attempt.getHoldId() ? reservation : null;
+    }
+
+    public @Nullable Reservation findByExecutionId(long executionId) {
+        return byExecutionId.get(executionId);
+    }
+
+    public boolean hasTombstone(String origin, long attemptId) {
+        return tombstones.contains(new AttemptKey(origin, attemptId));
+    }
+
+    public int getHoldCount() {
+        return holdCreationNanos.size();
+    }
+
+    public @Nullable Reservation findOldestHold() {
+        return holdCreationNanos.isEmpty()
+                ? null
+                : byHoldId.get(holdCreationNanos.firstEntry().getKey());
+    }
+
+    public long getExpiryNanos(Reservation hold) {
+        return holdCreationNanos.getOrDefault(hold.getHoldId(), Timing.NEVER) + Timing.HOLD_TIMEOUT;
+    }
+
+    public List<Reservation> listHolds() {
+        return holdCreationNanos.keySet().stream().map(byHoldId::get).toList();
+    }
+
+    public List<Reservation> listHolds(String origin) {
+        return holdsByOrigin.listRows(origin);
+    }
+
+    /** Lists the origins that have a reservation here that was confirmed. */
+    public List<String> listHostedOrigins() {
+        return hostedByOrigin.listGroups();
+    }
+
+    public boolean isHosting(String origin) {
+        return hostedByOrigin.containsGroup(origin);
+    }
+
+    public List<Reservation> listHosted(String origin) {
+        return hostedByOrigin.listRows(origin);
+    }
+
+    public List<Reservation> listHostedOnMachine(int machine) {
+        return hostedByMachine.listRows(machine);
+    }
+
+    void put(Reservation reservation, long creationNanos) {
+        Long holdId = reservation.getHoldId();
+        Reservation previous = byHoldId.put(holdId, reservation);
+        CapacityChange.Kind kind = getKind(reservation);
+        CapacityChange.Kind previousKind = CapacityChange.Kind.RELEASE;
+        if (previous != null) {
+            removeFromIndexes(previous);
+            if (previous.getId() == reservation.getId()) {
+                previousKind = getKind(previous);
+            } else {
+                reportRelease(previous);
+            }
+        }
+        addToIndexes(reservation);
+        if (kind == CapacityChange.Kind.HOLD) {
+            holdCreationNanos.putIfAbsent(holdId, creationNanos);
+        } else {
+            holdCreationNanos.remove(holdId);
+        }
+        if (kind != previousKind) {
+            changeListener.accept(kind, reservation);
+        }
+    }
+
+    void remove(long holdId) {
+        Reservation reservation = requireNonNull(byHoldId.remove(holdId), "the removed reservation does not exist");
+        removeFromIndexes(reservation);
+        holdCreationNanos.remove(holdId);
+        putTombstone(reservation.getOrigin(), reservation.getAttemptId());
+        reportRelease(reservation);
+    }
+
+    void putTombstone(String origin, long attemptId) {
+        tombstones.add(new AttemptKey(origin, attemptId));
+        if (tombstones.size() > MAX_TOMBSTONE_COUNT) {
+            tombstones.removeFirst();
+        }
+    }
+
+    void export(Ledger.RecordSink sink) {
+        for (AttemptKey key : tombstones) {
+            Tombstone.Builder tombstone =
+                    Tombstone.newBuilder().setOrigin(key.origin()).setAttemptId(key.attemptId());
+            sink.accept(LedgerRecord.newBuilder().setPutTombstone(tombstone), Timing.NEVER);
+        }
+        byHoldId.forEach((holdId, reservation) -> sink.accept(
+                LedgerRecord.newBuilder().setPutReservation(reservation),
+                holdCreationNanos.getOrDefault(holdId, Timing.NEVER)));
+    }
+
+    private void reportRelease(Reservation reservation) {
+        if (getKind(reservation) != CapacityChange.Kind.RELEASE) {
+            changeListener.accept(CapacityChange.Kind.RELEASE, reservation);
+        }
+    }
+
+    private void addToIndexes(Reservation reservation) {
+        Long holdId = reservation.getHoldId();
+        byAttempt.put(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()), reservation);
+        if (reservation.getExecutionId() != 0) {
+            byExecutionId.put(reservation.getExecutionId(), reservation);
+        }
+        if (isHold(reservation)) {
+            holdsByOrigin.put(reservation.getOrigin(), holdId, reservation);
+        } else if (reservation.getState() != ReservationState.RESERVATION_STATE_FORWARDING) {
+            hostedByOrigin.put(reservation.getOrigin(), holdId, reservation);
+            hostedByMachine.put(reservation.getMachine(), holdId, reservation);
+        }
+        account(reservation, 1);
+    }
+
+    private void removeFromIndexes(Reservation reservation) {
+        Long holdId = reservation.getHoldId();
+        byAttempt.remove(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()));
+        byExecutionId.remove(reservation.getExecutionId());
+        holdsByOrigin.remove(reservation.getOrigin(), holdId);
+        hostedByOrigin.remove(reservation.getOrigin(), holdId);
+        hostedByMachine.remove(reservation.getMachine(), holdId);
+        account(reservation, -1);
+    }
+
+    private void account(Reservation reservation, int sign) {
+        CapacityChange.Kind kind = getKind(reservation);
+        if (kind != CapacityChange.Kind.RELEASE) {
+            capacity.account(reservation, kind, sign);
+        }
+    }
+
+    private static CapacityChange.Kind getKind(Reservation reservation) {
+        return switch (reservation.getState()) {
+            case RESERVATION_STATE_HELD, RESERVATION_STATE_AWARDED -> CapacityChange.Kind.HOLD;
+            case RESERVATION_STATE_CONFIRMED,
+                    RESERVATION_STATE_SUSPENDED,
+                    RESERVATION_STATE_RELEASING,
+                    RESERVATION_STATE_FORWARDING -> CapacityChange.Kind.COMMIT;
+            case RESERVATION_STATE_COMPLETED, RESERVATION_STATE_RETURNED -> CapacityChange.Kind.RELEASE;
+            case UNRECOGNIZED ->
+                throw new IllegalStateException("unknown reservation state " + reservation.getStateValue());
+        };
+    }
+}

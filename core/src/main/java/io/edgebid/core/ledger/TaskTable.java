@@ -1,0 +1,115 @@
+package io.edgebid.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The records of the tasks whose origin is this site. */
+public final class TaskTable {
+    /** Includes the ended tasks that are still retained. */
+    private static final int MAX_TASK_COUNT = 100_000;
+
+    private final NavigableMap<String, TaskRecord> byId = new TreeMap<>();
+    private final GroupIndex<String, String, TaskRecord> byHost = new GroupIndex<>();
+    private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
+    private final SequencedMap<String, Long> releaseNanos = new LinkedHashMap<>();
+    private long epochFloor;
+
+    TaskTable(long epochFloor) {
+        this.epochFloor = epochFloor;
+    }
+
+    public static boolean hasEnded(TaskRecord task) {
+        return task.getState() == TaskState.TASK_STATE_COMPLETED || task.getState() == TaskState.TASK_STATE_CANCELLED;
+    }
+
+    public @Nullable TaskRecord findById(String taskId) {
+        return byId.get(taskId);
+    }
+
+    public boolean isFull() {
+        return byId.size() >= MAX_TASK_COUNT;
+    }
+
+    /** Returns a live view of the tasks whose id follows {@code taskId}, in id order. */
+    public Collection<TaskRecord> viewAfter(String taskId) {
+        return Collections.unmodifiableCollection(byId.tailMap(taskId, false).values());
+    }
+
+    public List<String> listHosts() {
+        return byHost.listGroups();
+    }
+
+    public boolean hasTasksAt(String host) {
+        return byHost.containsGroup(host);
+    }
+
+    public List<TaskRecord> listPlacedAt(String host) {
+        return byHost.listRows(host);
+    }
+
+    public List<TaskRecord> listPending() {
+        return List.copyOf(pending.values());
+    }
+
+    /** Returns the id of a task that ended and was released before {@code cutoffNanos}. */
+    public @Nullable String findReleasedBefore(long cutoffNanos) {
+        Map.Entry<String, Long> oldest = releaseNanos.firstEntry();
+        return oldest != null && oldest.getValue() < cutoffNanos ? oldest.getKey() : null;
+    }
+
+    /** Returns the highest epoch of any removed task. A reused id starts above it, so its tokens never go back. */
+    public long getEpochFloor() {
+        return epochFloor;
+    }
+
+    void put(TaskRecord task, long timeNanos) {
+        String taskId = task.getSpec().getId();
+        TaskRecord previous = byId.put(taskId, task);
+        if (previous != null) {
+            removeFromIndexes(previous);
+        }
+        if (task.hasPlacement()) {
+            byHost.put(task.getPlacement().getSite(), taskId, task);
+        } else if (hasEnded(task)) {
+            releaseNanos.put(taskId, timeNanos);
+        } else {
+            pending.put(taskId, task);
+        }
+    }
+
+    void remove(String taskId) {
+        TaskRecord task = requireNonNull(byId.remove(taskId), "the removed task does not exist");
+        removeFromIndexes(task);
+        epochFloor = Math.max(epochFloor, task.getEpoch());
+    }
+
+    void export(Ledger.RecordSink sink) {
+        releaseNanos.forEach(
+                (taskId, nanos) -> sink.accept(LedgerRecord.newBuilder().setPutTask(byId.get(taskId)), nanos));
+        byId.forEach((taskId, task) -> {
+            if (!releaseNanos.containsKey(taskId)) {
+                sink.accept(LedgerRecord.newBuilder().setPutTask(task), Timing.NEVER);
+            }
+        });
+    }
+
+    private void removeFromIndexes(TaskRecord task) {
+        String taskId = task.getSpec().getId();
+        byHost.remove(task.getPlacement().getSite(), taskId);
+        pending.remove(taskId);
+        releaseNanos.remove(taskId);
+    }
+}

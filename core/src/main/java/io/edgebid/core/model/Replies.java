@@ -1,0 +1,33 @@
+package io.edgebid.core.model;
+
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.RequestError;
+import java.util.List;
+
+/** Builds the replies that several parts give. */
+public final class Replies {
+    private Replies() {}
+
+    public static ClientReply createError(ErrorCode code, String detail) {
+        return ClientReply.newBuilder()
+                .setError(RequestError.newBuilder().setCode(code).setDetail(detail))
+                .build();
+    }
+
+    public static ClientReply createRefusal(
+            String taskId, RefusalReason reason, int roundCount, List<CandidateView> candidates) {
+        return ClientReply.newBuilder()
+                .setAnswer(Answer.newBuilder()
+                        .setTaskId(taskId)
+                        .setOutcome(Outcome.OUTCOME_REFUSED)
+                        .setReason(reason)
+                        .setRoundCount(roundCount)
+                        .addAllCandidates(candidates))
+                .build();
+    }
+}

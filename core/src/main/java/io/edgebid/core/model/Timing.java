@@ -1,0 +1,46 @@
+package io.edgebid.core.model;
+
+/** The durations that the promises depend on, in nanoseconds. */
+public final class Timing {
+    /** Age of a request at which negotiation ends. The rest of the 2 s leaves room for one failover. */
+    public static final long DECISION_DEADLINE = fromMillis(1200);
+    /** Age of a request at which the origin stops waiting for the source to suspend the task. */
+    public static final long SUSPENSION_DEADLINE = fromMillis(1300);
+    /** Age of a request at which a placed task that has not started is answered as such. */
+    public static final long START_DEADLINE = fromMillis(1800);
+    /** Age of a request at which the node that received it stops waiting for the leader. */
+    public static final long ANSWER_DEADLINE = fromMillis(1870);
+
+    public static final long HOLD_TIMEOUT = fromMillis(2200);
+    public static final long WORKER_LEASE = fromMillis(3000);
+    public static final long WORKER_HEARTBEAT_INTERVAL = fromMillis(500);
+    public static final long SITE_LEASE = fromMillis(4000);
+    /** How long outcomes and ended tasks are kept: ten minutes on the fastest clock. */
+    public static final long RETENTION = addDrift(fromMillis(600_000));
+
+    /** A time before every clock reading, far enough from the limits of a long to subtract safely. */
+    public static final long NEVER = -(1L << 61);
+
+    /** Clock rates may differ by 2%; 1/40 leaves slack. */
+    private static final long DRIFT_DIVISOR = 40;
+
+    private Timing() {}
+
+    public static long fromMillis(double millis) {
+        return (long) (millis * 1_000_000);
+    }
+
+    public static double toMillis(long nanos) {
+        return nanos / 1e6;
+    }
+
+    /** Returns a duration on this clock that is at least {@code nanos} on any other. */
+    public static long addDrift(long nanos) {
+        return nanos + nanos / DRIFT_DIVISOR;
+    }
+
+    /** Returns a duration on any other clock that is at most {@code nanos} on this one. */
+    public static long subtractDrift(long nanos) {
+        return nanos - nanos / DRIFT_DIVISOR;
+    }
+}

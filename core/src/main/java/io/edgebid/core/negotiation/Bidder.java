@@ -1,0 +1,234 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Bid;
+import io.edgebid.core.proto.Decline;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.Tombstone;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Answers announcements. Every bid is backed by a durable hold on one machine, which expires unless confirmed. */
+public final class Bidder {
+    /** Past this many holds, one manager may hold only half of the uncommitted capacity. */
+    private static final int UNCAPPED_HOLD_COUNT = 16;
+
+    private static final int MAX_OPEN_ANNOUNCEMENT_COUNT = 1024;
+    private static final float MODEL_LOAD_PRICE = 0.1f;
+    private static final float SHEDDING_PRICE = 1;
+    /** A smaller rise in price is not worth a message. */
+    private static final float REPRICE_THRESHOLD = 0.2f;
+
+    private record AnnouncementKey(String origin, long attemptId) {}
+
+    private record OpenAnnouncement(Announcement announcement, long closeNanos) {}
+
+    private final LeaderContext context;
+    private final WorkerLeases workers;
+    private final SheddingState shedding;
+    private final NegotiationPolicy policy;
+    private final ReservationTable reservations;
+    private final Capacity capacity;
+    /** Declined only because of other holds, so a bid may still follow. */
+    private final Map<AnnouncementKey, OpenAnnouncement> openAnnouncements = new LinkedHashMap<>();
+
+    private final Map<Long, Bid> unawardedBidsByHoldId = new LinkedHashMap<>();
+    private long reviewedChangeCount;
+
+    public Bidder(LeaderContext context, WorkerLeases workers, SheddingState shedding, NegotiationPolicy policy) {
+        this.context = context;
+        this.workers = workers;
+        this.shedding = shedding;
+        this.policy = policy;
+        this.reservations = context.getLedger().getReservations();
+        this.capacity = context.getLedger().getCapacity();
+    }
+
+    public LoadReport createReport() {
+        return capacity.describeFreeCapacity(workers::isAvailable)
+                .setHoldCount(reservations.getHoldCount())
+                .setShedding(shedding.isShedding())
+                .build();
+    }
+
+    public void handleAnnouncement(String origin, Announcement announcement) {
+        AnnouncementKey key = new AnnouncementKey(origin, announcement.getAttemptId());
+        Reservation existing = reservations.findByAttemptId(origin, key.attemptId());
+        if (existing != null) {
+            if (ReservationTable.isHold(existing)) {
+                sendBid(existing);
+            }
+            return;
+        }
+        if (reservations.hasTombstone(origin, key.attemptId())) {
+            return;
+        }
+        openAnnouncements.remove(key);
+        DeclineReason reason = tryBid(origin, announcement);
+        if (reason != null) {
+            boolean revisable = reason == DeclineReason.DECLINE_REASON_HELD
+                    && announcement.getOpenNanos() > 0
+                    && openAnnouncements.size() < MAX_OPEN_ANNOUNCEMENT_COUNT;
+            if (revisable) {
+                long openNanos = Math.min(announcement.getOpenNanos(), Timing.DECISION_DEADLINE);
+                openAnnouncements.put(key, new OpenAnnouncement(announcement, context.getNowNanos() + openNanos));
+            }
+            sendDecline(origin, announcement, reason, revisable);
+        }
+    }
+
+    public void handleAward(String origin, Attempt attempt) {
+        Reservation hold = reservations.findByAttempt(origin, attempt);
+        if (hold == null) {
+            context.sendGone(origin, attempt);
+        } else if (hold.getState() == ReservationState.RESERVATION_STATE_HELD) {
+            sendBid(context.writeReservation(hold.toBuilder().setState(ReservationState.RESERVATION_STATE_AWARDED)));
+        } else if (hold.getState() == ReservationState.RESERVATION_STATE_AWARDED) {
+            sendBid(hold);
+        }
+    }
+
+    /** Ends an attempt that has no reservation, so that an announcement that arrives later holds nothing. */
+    public void cancelAnnouncement(String origin, long attemptId) {
+        openAnnouncements.remove(new AnnouncementKey(origin, attemptId));
+        if (reservations.findByAttemptId(origin, attemptId) == null && !reservations.hasTombstone(origin, attemptId)) {
+            context.write(LedgerRecord.newBuilder()
+                    .setPutTombstone(Tombstone.newBuilder().setOrigin(origin).setAttemptId(attemptId)));
+        }
+    }
+
+    public void expireHolds() {
+        for (Reservation hold = reservations.findOldestHold();
+                hold != null && reservations.getExpiryNanos(hold) <= context.getNowNanos();
+                hold = reservations.findOldestHold()) {
+            context.removeReservation(hold);
+            context.endTransaction();
+        }
+    }
+
+    /** If capacity has changed, bids on declined tasks that now fit and reprices the bids that became too cheap. */
+    public void reviseBids() {
+        if (reviewedChangeCount == context.getLedger().getChangeCount()) {
+            return;
+        }
+        openAnnouncements
+                .entrySet()
+                .removeIf(entry -> reviseDecline(entry.getKey().origin(), entry.getValue()));
+        for (Bid bid : List.copyOf(unawardedBidsByHoldId.values())) {
+            Reservation hold = reservations.findByHoldId(bid.getAttempt().getHoldId());
+            if (hold == null || hold.getState() != ReservationState.RESERVATION_STATE_HELD) {
+                unawardedBidsByHoldId.remove(bid.getAttempt().getHoldId());
+            } else if (policy.bidRevision()
+                    && computePrice(hold.getSpec(), hold.getMachine()) - bid.getPrice() > REPRICE_THRESHOLD) {
+                sendBid(hold);
+            }
+        }
+        reviewedChangeCount = context.getLedger().getChangeCount();
+    }
+
+    /** Returns whether the announcement is now closed. */
+    private boolean reviseDecline(String origin, OpenAnnouncement open) {
+        if (open.closeNanos() <= context.getNowNanos()) {
+            return true;
+        }
+        DeclineReason reason = tryBid(origin, open.announcement());
+        if (reason == DeclineReason.DECLINE_REASON_HELD) {
+            return false;
+        }
+        if (reason != null) {
+            sendDecline(origin, open.announcement(), reason, false);
+        }
+        context.endTransaction();
+        return true;
+    }
+
+    /** Holds capacity and bids, or returns why it cannot. */
+    private @Nullable DeclineReason tryBid(String origin, Announcement announcement) {
+        if (announcement.getRunning() && shedding.isShedding()) {
+            return DeclineReason.DECLINE_REASON_SHEDDING;
+        }
+        TaskSpec spec = announcement.getSpec();
+        return switch (capacity.admit(Resources.of(spec), workers::isAvailable)) {
+            case Admission.Declined(DeclineReason reason) -> reason;
+            case Admission.Admitted _ when isAtHoldCap(origin) -> DeclineReason.DECLINE_REASON_HELD;
+            case Admission.Admitted(int machine) -> {
+                boolean awarded =
+                        announcement.hasReservePrice() && computePrice(spec, machine) <= announcement.getReservePrice();
+                ReservationState state =
+                        awarded ? ReservationState.RESERVATION_STATE_AWARDED : ReservationState.RESERVATION_STATE_HELD;
+                sendBid(context.writeReservation(context.createReservation(spec, state)
+                        .setOrigin(origin)
+                        .setAttemptId(announcement.getAttemptId())
+                        .setMachine(machine)));
+                yield null;
+            }
+        };
+    }
+
+    /** Keeps a paused manager from making this site look full. */
+    private boolean isAtHoldCap(String origin) {
+        List<Reservation> holds = reservations.listHolds(origin);
+        if (holds.size() < UNCAPPED_HOLD_COUNT) {
+            return false;
+        }
+        Resources held = Resources.ZERO;
+        for (Reservation hold : holds) {
+            held = held.plus(Resources.of(hold.getSpec()));
+        }
+        return held.getDominantShare(held.plus(capacity.getFree())) >= 0.5;
+    }
+
+    private float computePrice(TaskSpec spec, int machine) {
+        float price = (float) capacity.getUtilization() + (shedding.isShedding() ? SHEDDING_PRICE : 0);
+        for (Reservation hosted : reservations.listHostedOnMachine(machine)) {
+            if (hosted.getSpec().getModel().equals(spec.getModel())) {
+                return price;
+            }
+        }
+        return price + MODEL_LOAD_PRICE;
+    }
+
+    private void sendBid(Reservation hold) {
+        Bid previous = unawardedBidsByHoldId.remove(hold.getHoldId());
+        boolean wasDeclined = openAnnouncements.containsKey(new AnnouncementKey(hold.getOrigin(), hold.getAttemptId()));
+        Bid bid = Bid.newBuilder()
+                .setAttempt(ReservationTable.toAttempt(hold))
+                .setMachine(hold.getMachine())
+                .setPrice(computePrice(hold.getSpec(), hold.getMachine()))
+                .setRevision(previous != null ? previous.getRevision() + 1 : wasDeclined ? 1 : 0)
+                .setAccepted(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)
+                .build();
+        if (!bid.getAccepted()) {
+            unawardedBidsByHoldId.put(hold.getHoldId(), bid);
+        }
+        context.send(hold.getOrigin(), SiteMessage.newBuilder().setBid(bid));
+    }
+
+    private void sendDecline(String origin, Announcement announcement, DeclineReason reason, boolean revisable) {
+        Attempt.Builder attempt =
+                Attempt.newBuilder().setTaskId(announcement.getSpec().getId()).setId(announcement.getAttemptId());
+        context.send(
+                origin,
+                SiteMessage.newBuilder()
+                        .setDecline(Decline.newBuilder()
+                                .setAttempt(attempt)
+                                .setReason(reason)
+                                .setRevisable(revisable)));
+    }
+}

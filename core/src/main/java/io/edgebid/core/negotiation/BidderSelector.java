@@ -1,0 +1,151 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.LoadEstimate;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.LoadReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Chooses who gets a round's announcement. Drawing at random by estimated room is the defense against herding. */
+final class BidderSelector {
+    private static final int MAX_BIDDER_COUNT = 8;
+    /** Sites that are probably full take no holds, so a round may ask more of them. */
+    private static final int MAX_UNLIKELY_BIDDER_COUNT = 32;
+
+    private static final double LIKELY_ROOM = 0.75;
+    /** How long a report that a site is full or shedding is believed. */
+    private static final long REPORT_VALIDITY = Timing.fromMillis(1000);
+
+    private static final long ASK_AGAIN_DELAY = Timing.fromMillis(40);
+    /** Longer than a failover, so a site that is silent for this long is not worth waiting for. */
+    private static final long OUTAGE_SILENCE = Timing.fromMillis(1500);
+
+    /** How likely a site is to bid, in ascending order. */
+    enum Prospect {
+        NONE,
+        LATER,
+        UNLIKELY,
+        LIKELY
+    }
+
+    /** The sites to ask now; if there are none, whether one may become worth asking. */
+    record Selection(List<Peer> bidders, boolean worthWaiting) {}
+
+    private record Weighted(Peer peer, double weight) {}
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final SiteLeaseGrantor leases;
+    private final NegotiationPolicy policy;
+    private final Steering steering;
+
+    BidderSelector(
+            LeaderContext context,
+            PeerTable peers,
+            SiteLeaseGrantor leases,
+            NegotiationPolicy policy,
+            Steering steering) {
+        this.context = context;
+        this.peers = peers;
+        this.leases = leases;
+        this.policy = policy;
+        this.steering = steering;
+    }
+
+    Selection selectBidders(Negotiation negotiation, boolean burst) {
+        List<Weighted> likely = new ArrayList<>();
+        List<Weighted> unlikely = new ArrayList<>();
+        boolean worthWaiting = false;
+        for (Peer peer : listAddressees()) {
+            Prospect prospect = assess(negotiation, peer);
+            if (prospect == Prospect.LATER) {
+                worthWaiting = true;
+            } else if (prospect != Prospect.NONE) {
+                double room = peer.getLoad().estimateRoom(negotiation.resources, context.getNowNanos());
+                if (prospect == Prospect.LIKELY && room >= LIKELY_ROOM) {
+                    likely.add(new Weighted(
+                            peer,
+                            room
+                                    * steering.getWeight(
+                                            negotiation.limitNanos,
+                                            peer.getRtt().getUpperBoundNanos())));
+                } else {
+                    unlikely.add(new Weighted(peer, Math.clamp(room, 0.05, LIKELY_ROOM)));
+                }
+            }
+        }
+        if (policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
+            return new Selection(
+                    Stream.concat(likely.stream(), unlikely.stream())
+                            .map(Weighted::peer)
+                            .toList(),
+                    worthWaiting);
+        }
+        int bidderCount =
+                (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << Math.min(negotiation.roundCount, 8);
+        return new Selection(
+                likely.isEmpty()
+                        ? draw(unlikely, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT))
+                        : draw(likely, Math.min(bidderCount, MAX_BIDDER_COUNT)),
+                worthWaiting);
+    }
+
+    private List<Peer> listAddressees() {
+        return policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8
+                ? peers.listNearestCandidates(MAX_BIDDER_COUNT)
+                : peers.getCandidates();
+    }
+
+    private Prospect assess(Negotiation negotiation, Peer peer) {
+        if (!negotiation.isWithinLimit(peer)
+                || negotiation.isSource(peer)
+                || peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE
+                || leases.isRevoked(peer.getId())) {
+            return Prospect.NONE;
+        }
+        LoadEstimate load = peer.getLoad();
+        LoadReport report = load.getReport();
+        boolean fits = load.fitsReported(negotiation.resources);
+        Offer previous = negotiation.offers.get(peer);
+        if (previous != null && previous.getState() != Offer.State.CLOSED) {
+            return Prospect.LATER;
+        }
+        boolean believed = load.getReportNanos() > negotiation.startNanos - REPORT_VALIDITY;
+        boolean full = !fits
+                && (report.getHoldCount() == 0
+                        || (previous != null && previous.reason != DeclineReason.DECLINE_REASON_HELD));
+        if ((believed && (full || (report.getShedding() && negotiation.isRunning())))
+                || (!fits && !load.fitsDeclared(negotiation.resources))) {
+            return Prospect.NONE;
+        }
+        if (previous != null && context.getAge(previous.getChangeNanos()) < ASK_AGAIN_DELAY) {
+            return Prospect.LATER;
+        }
+        return previous != null || report.getShedding() || peers.isSilent(peer) ? Prospect.UNLIKELY : Prospect.LIKELY;
+    }
+
+    /** Draws without replacement, with probability proportional to weight. */
+    private List<Peer> draw(List<Weighted> pool, int count) {
+        List<Peer> drawn = new ArrayList<>();
+        while (drawn.size() < count && !pool.isEmpty()) {
+            double totalWeight = 0;
+            for (Weighted candidate : pool) {
+                totalWeight += candidate.weight();
+            }
+            double remainingWeight = context.getRandom().nextDouble() * totalWeight;
+            int index = 0;
+            while (index < pool.size() - 1 && remainingWeight >= pool.get(index).weight()) {
+                remainingWeight -= pool.get(index).weight();
+                index++;
+            }
+            drawn.add(pool.remove(index).peer());
+        }
+        return drawn;
+    }
+}

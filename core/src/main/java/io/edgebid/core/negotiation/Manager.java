@@ -1,0 +1,281 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.peer.Prober;
+import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Award;
+import io.edgebid.core.proto.Bid;
+import io.edgebid.core.proto.Decline;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.Release;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The contract net manager: announces each task in widening rounds, collects the bids and awards the best. */
+public final class Manager {
+    /** A negotiation that starts within this time of the previous one is part of a burst. */
+    private static final long BURST_GAP = Timing.fromMillis(500);
+    /** How long the first bid waits for a cheaper one. */
+    private static final long BID_COLLECTION_TIME = Timing.fromMillis(10);
+
+    private static final long POLL_INTERVAL = Timing.fromMillis(20);
+    private static final Comparator<Negotiation> URGENCY_ORDER =
+            Comparator.comparing(negotiation -> negotiation.demand.spec(), Demand.URGENCY_ORDER);
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final Prober prober;
+    private final NegotiationPolicy policy;
+    private final Steering steering;
+    private final BidderSelector selector;
+    private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
+    private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
+    private long lastStartNanos = Timing.NEVER;
+    private boolean burst;
+
+    public Manager(
+            LeaderContext context, PeerTable peers, Prober prober, SiteLeaseGrantor leases, NegotiationPolicy policy) {
+        this.context = context;
+        this.peers = peers;
+        this.prober = prober;
+        this.policy = policy;
+        this.steering = new Steering(policy.steering());
+        this.selector = new BidderSelector(context, peers, leases, policy, steering);
+    }
+
+    /** Notes a task of this origin, wherever it runs, so that steering knows which limits to expect. */
+    public void recordTask(TaskSpec spec) {
+        steering.recordLimit(spec);
+    }
+
+    /** Starts a negotiation. {@code onResult} runs once, in a later {@link #advanceNegotiations}. */
+    public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
+        burst = context.getAge(lastStartNanos) < BURST_GAP;
+        lastStartNanos = context.getNowNanos();
+        changedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
+    }
+
+    public void handleBid(String site, Bid bid) {
+        Offer offer = findOffer(site, bid.getAttempt());
+        // An attempt that is not open was released or has won. If the release was lost, the hold expires.
+        if (offer == null || offer.getState() == Offer.State.ACCEPTED) {
+            return;
+        }
+        if (bid.getAccepted()) {
+            offer.setState(Offer.State.ACCEPTED, context.getNowNanos());
+        } else if (offer.getState() == Offer.State.AWARDED || bid.getRevision() < offer.bid.getRevision()) {
+            return;
+        } else if (offer.getState() != Offer.State.BID) {
+            offer.setState(Offer.State.BID, context.getNowNanos());
+        }
+        offer.bid = bid;
+        changedNegotiations.add(offer.negotiation);
+    }
+
+    public void handleDecline(String site, Decline decline) {
+        Offer offer = findOffer(site, decline.getAttempt());
+        if (offer == null || offer.bid.hasAttempt()) {
+            return;
+        }
+        offer.reason = decline.getReason();
+        if (decline.getRevisable()) {
+            offer.setState(Offer.State.DECLINED_REVISABLY, context.getNowNanos());
+        } else {
+            closeOffer(offer);
+        }
+        changedNegotiations.add(offer.negotiation);
+    }
+
+    public void handleHoldGone(String site, Attempt attempt) {
+        Offer offer = findOffer(site, attempt);
+        if (offer != null) {
+            closeOffer(offer);
+            changedNegotiations.add(offer.negotiation);
+        }
+    }
+
+    /** Repeats what the site's previous leader left unanswered. */
+    public void handleLeaderChange(String site) {
+        for (Offer offer : openOffersByAttemptId.values()) {
+            if (offer.peer.getId().equals(site)) {
+                sendRequest(offer);
+            }
+        }
+    }
+
+    /** Takes the next step of each negotiation that has changed, the most urgent first. */
+    public void advanceNegotiations(Runnable afterEach) {
+        if (changedNegotiations.isEmpty()) {
+            return;
+        }
+        List<Negotiation> negotiations = new ArrayList<>(changedNegotiations);
+        changedNegotiations.clear();
+        negotiations.sort(URGENCY_ORDER);
+        for (Negotiation negotiation : negotiations) {
+            if (!negotiation.closed) {
+                advance(negotiation);
+                afterEach.run();
+            }
+        }
+    }
+
+    private void advance(Negotiation negotiation) {
+        long nowNanos = context.getNowNanos();
+        if (nowNanos >= negotiation.demand.deadlineNanos()) {
+            finish(negotiation, Refusals.explain(negotiation, peers, true));
+            return;
+        }
+        Offer best = null;
+        long repliesDueNanos = Timing.NEVER;
+        long awardDueNanos = Timing.NEVER;
+        for (Offer offer : negotiation.offers.values()) {
+            long dueNanos = offer.getChangeNanos() + peers.getReplyTimeout(offer.peer);
+            if (offer.hasBid() && !offer.isLatencyVerified()) {
+                // Usually queueing delay rather than a slower link, which another sample will show.
+                offer.reason = DeclineReason.DECLINE_REASON_LATENCY;
+                prober.requestSample(offer.peer, () -> changedNegotiations.add(negotiation));
+                repliesDueNanos = Math.max(repliesDueNanos, dueNanos);
+            } else if (offer.getState() == Offer.State.ACCEPTED) {
+                closeOffer(offer);
+                finish(negotiation, new NegotiationResult.Awarded(offer.toPlacement(), negotiation.roundCount));
+                return;
+            } else if (offer.getState() == Offer.State.BID) {
+                best = best == null || offer.bid.getPrice() < best.bid.getPrice() ? offer : best;
+            } else if (offer.getState() == Offer.State.AWARDED) {
+                awardDueNanos = Math.max(awardDueNanos, dueNanos);
+            } else if (offer.getState() == Offer.State.ANNOUNCED) {
+                repliesDueNanos = Math.max(repliesDueNanos, dueNanos);
+            }
+        }
+        long waitUntilNanos = Math.max(
+                awardDueNanos,
+                best == null
+                        ? repliesDueNanos
+                        : Math.min(repliesDueNanos, best.getChangeNanos() + BID_COLLECTION_TIME));
+        if (waitUntilNanos > nowNanos) {
+            scheduleReview(negotiation, waitUntilNanos);
+        } else if (best != null) {
+            award(best);
+        } else {
+            startRound(negotiation);
+        }
+    }
+
+    private void startRound(Negotiation negotiation) {
+        BidderSelector.Selection selection = selector.selectBidders(negotiation, burst);
+        if (selection.bidders().isEmpty()) {
+            if (selection.worthWaiting()) {
+                resendOverdueRequests(negotiation);
+                scheduleReview(negotiation, context.getNowNanos() + POLL_INTERVAL);
+            } else {
+                finish(negotiation, Refusals.explain(negotiation, peers, false));
+            }
+            return;
+        }
+        negotiation.roundCount++;
+        Announcement.Builder announcement =
+                Announcement.newBuilder().setSpec(negotiation.demand.spec()).setRunning(negotiation.isRunning());
+        if (policy.reservePrice() >= 0) {
+            announcement.setReservePrice((float) policy.reservePrice());
+        }
+        // After a first decline another site usually has room, so a revised bid would only waste a hold.
+        if (policy.bidRevision() && negotiation.roundCount > 1) {
+            announcement.setOpenNanos(negotiation.demand.deadlineNanos() - context.getNowNanos());
+        }
+        long timeoutNanos = 0;
+        for (Peer peer : selection.bidders()) {
+            Offer offer = new Offer(
+                    negotiation,
+                    peer,
+                    announcement.setAttemptId(context.generateId()).build(),
+                    context.getNowNanos());
+            negotiation.offers.put(peer, offer);
+            openOffersByAttemptId.put(announcement.getAttemptId(), offer);
+            sendRequest(offer);
+            timeoutNanos = Math.max(timeoutNanos, peers.getReplyTimeout(peer));
+        }
+        scheduleReview(negotiation, context.getNowNanos() + timeoutNanos);
+    }
+
+    private void award(Offer winner) {
+        for (Offer offer : winner.negotiation.offers.values()) {
+            if (!offer.equals(winner)) {
+                release(offer);
+            }
+        }
+        winner.reason = DeclineReason.DECLINE_REASON_NO_REPLY;
+        winner.setState(Offer.State.AWARDED, context.getNowNanos());
+        sendRequest(winner);
+        scheduleReview(winner.negotiation, context.getNowNanos() + peers.getReplyTimeout(winner.peer));
+    }
+
+    private void resendOverdueRequests(Negotiation negotiation) {
+        for (Offer offer : negotiation.offers.values()) {
+            if (context.getAge(offer.requestNanos) > peers.getReplyTimeout(offer.peer)) {
+                sendRequest(offer);
+            }
+        }
+    }
+
+    /** Sends the message whose reply the offer is waiting for, if there is one. */
+    private void sendRequest(Offer offer) {
+        offer.requestNanos = context.getNowNanos();
+        switch (offer.getState()) {
+            case ANNOUNCED, DECLINED_REVISABLY ->
+                context.sendImmediately(
+                        offer.peer.getId(), SiteMessage.newBuilder().setAnnouncement(offer.announcement));
+            case AWARDED ->
+                context.sendImmediately(
+                        offer.peer.getId(),
+                        SiteMessage.newBuilder().setAward(Award.newBuilder().setAttempt(offer.toAttempt())));
+            case BID, ACCEPTED, CLOSED -> {}
+        }
+    }
+
+    private void release(Offer offer) {
+        if (offer.getState() != Offer.State.CLOSED) {
+            closeOffer(offer);
+            context.sendImmediately(
+                    offer.peer.getId(),
+                    SiteMessage.newBuilder().setRelease(Release.newBuilder().setAttempt(offer.toAttempt())));
+        }
+    }
+
+    private void closeOffer(Offer offer) {
+        offer.setState(Offer.State.CLOSED, context.getNowNanos());
+        openOffersByAttemptId.remove(offer.announcement.getAttemptId());
+    }
+
+    private void finish(Negotiation negotiation, NegotiationResult result) {
+        negotiation.closed = true;
+        negotiation.offers.values().forEach(this::release);
+        negotiation.onResult.accept(result);
+    }
+
+    private void scheduleReview(Negotiation negotiation, long timeNanos) {
+        long dueNanos = Math.min(timeNanos, negotiation.demand.deadlineNanos());
+        if (negotiation.reviewNanos <= context.getNowNanos() || dueNanos < negotiation.reviewNanos) {
+            negotiation.reviewNanos = dueNanos;
+            context.scheduleAt(dueNanos, () -> changedNegotiations.add(negotiation));
+        }
+    }
+
+    private @Nullable Offer findOffer(String site, Attempt attempt) {
+        Offer offer = openOffersByAttemptId.get(attempt.getId());
+        return offer != null && offer.peer.getId().equals(site) ? offer : null;
+    }
+}

@@ -1,0 +1,43 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Peer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The state of one task's rounds. It lives only in the leader's memory: its holds expire if the leader dies. */
+final class Negotiation {
+    final Demand demand;
+    final Resources resources;
+    final long limitNanos;
+    final long startNanos;
+    final Consumer<NegotiationResult> onResult;
+    /** The latest offer to each site that was asked. */
+    final Map<Peer, Offer> offers = new LinkedHashMap<>();
+
+    int roundCount;
+    long reviewNanos = Timing.NEVER;
+    boolean closed;
+
+    Negotiation(Demand demand, long startNanos, Consumer<NegotiationResult> onResult) {
+        this.demand = demand;
+        this.resources = Resources.of(demand.spec());
+        this.limitNanos = Timing.fromMillis(demand.spec().getLatencyLimitMs());
+        this.startNanos = startNanos;
+        this.onResult = onResult;
+    }
+
+    boolean isRunning() {
+        return demand.sourceSite() != null;
+    }
+
+    boolean isSource(Peer peer) {
+        return peer.getId().equals(demand.sourceSite());
+    }
+
+    boolean isWithinLimit(Peer peer) {
+        return peer.getRtt().getUpperBoundNanos() <= limitNanos;
+    }
+}

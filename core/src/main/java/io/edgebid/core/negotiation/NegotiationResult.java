@@ -1,0 +1,15 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.RefusalReason;
+import java.util.List;
+
+/** How a negotiation ended. */
+public sealed interface NegotiationResult {
+    /** The winner has durably recorded the award. The caller must confirm or release it. */
+    record Awarded(Placement placement, int roundCount) implements NegotiationResult {}
+
+    /** No site holds anything for the task. */
+    record Refused(RefusalReason reason, List<CandidateView> candidates, int roundCount) implements NegotiationResult {}
+}

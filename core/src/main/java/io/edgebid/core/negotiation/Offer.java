@@ -1,0 +1,81 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Bid;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.Placement;
+
+/** The manager's view of one attempt: one task announced to one site. */
+final class Offer {
+    enum State {
+        ANNOUNCED,
+        BID,
+        AWARDED,
+        ACCEPTED,
+        DECLINED_REVISABLY,
+        CLOSED
+    }
+
+    final Negotiation negotiation;
+    final Peer peer;
+    final Announcement announcement;
+    private State state = State.ANNOUNCED;
+    private long changeNanos;
+    long requestNanos;
+    /** The latest revision. */
+    Bid bid = Bid.getDefaultInstance();
+
+    DeclineReason reason = DeclineReason.DECLINE_REASON_NO_REPLY;
+
+    Offer(Negotiation negotiation, Peer peer, Announcement announcement, long nowNanos) {
+        this.negotiation = negotiation;
+        this.peer = peer;
+        this.announcement = announcement;
+        this.changeNanos = nowNanos;
+        peer.getLoad().addAnnounced(negotiation.resources);
+    }
+
+    State getState() {
+        return state;
+    }
+
+    long getChangeNanos() {
+        return changeNanos;
+    }
+
+    void setState(State newState, long nowNanos) {
+        if (state == State.ANNOUNCED) {
+            peer.getLoad().removeAnnounced(negotiation.resources);
+        }
+        state = newState;
+        changeNanos = nowNanos;
+    }
+
+    boolean hasBid() {
+        return state == State.BID || state == State.ACCEPTED;
+    }
+
+    /** Returns whether a sample taken during this negotiation puts the site within the latency limit. */
+    boolean isLatencyVerified() {
+        return peer.getRtt().isVerifiedWithin(negotiation.limitNanos, negotiation.startNanos);
+    }
+
+    Attempt toAttempt() {
+        return bid.getAttempt().toBuilder()
+                .setTaskId(announcement.getSpec().getId())
+                .setId(announcement.getAttemptId())
+                .build();
+    }
+
+    Placement toPlacement() {
+        return Placement.newBuilder()
+                .setSite(peer.getId())
+                .setAttemptId(announcement.getAttemptId())
+                .setHoldId(bid.getAttempt().getHoldId())
+                .setMachine(bid.getMachine())
+                .setRttMs(peer.getRtt().getMedianMillis())
+                .build();
+    }
+}

@@ -1,0 +1,60 @@
+package io.edgebid.core.negotiation;
+
+import io.edgebid.core.peer.LoadEstimate;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.RefusalReason;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Explains why a negotiation found no site. */
+final class Refusals {
+    /** Every refusal is stored, so it lists only the nearest candidates. */
+    private static final int MAX_LISTED_COUNT = 16;
+
+    private Refusals() {}
+
+    static NegotiationResult.Refused explain(Negotiation negotiation, PeerTable peers, boolean timedOut) {
+        List<CandidateView> views = new ArrayList<>();
+        boolean anyWithinLimit = false;
+        for (Peer peer : peers.listNearestCandidates(MAX_LISTED_COUNT)) {
+            if (!negotiation.isSource(peer)) {
+                anyWithinLimit |= negotiation.isWithinLimit(peer);
+                views.add(CandidateView.newBuilder()
+                        .setSite(peer.getId())
+                        .setReason(findReason(negotiation, peer, peers))
+                        .setRttMs(peer.getRtt().getMedianMillis())
+                        .build());
+            }
+        }
+        RefusalReason reason = RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT;
+        if (anyWithinLimit) {
+            reason = timedOut
+                    ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
+                    : RefusalReason.REFUSAL_REASON_NO_CAPACITY;
+        }
+        return new NegotiationResult.Refused(reason, views, negotiation.roundCount);
+    }
+
+    private static DeclineReason findReason(Negotiation negotiation, Peer peer, PeerTable peers) {
+        Offer offer = negotiation.offers.get(peer);
+        if (offer != null) {
+            return offer.reason;
+        }
+        if (!peer.getRtt().isMeasured() || peers.isSilent(peer)) {
+            return DeclineReason.DECLINE_REASON_NO_REPLY;
+        }
+        if (!negotiation.isWithinLimit(peer)) {
+            return DeclineReason.DECLINE_REASON_LATENCY;
+        }
+        LoadEstimate load = peer.getLoad();
+        if (!load.fitsReported(negotiation.resources)) {
+            return load.findShortage(negotiation.resources);
+        }
+        return load.getReport().getShedding()
+                ? DeclineReason.DECLINE_REASON_SHEDDING
+                : DeclineReason.DECLINE_REASON_NOT_ASKED;
+    }
+}

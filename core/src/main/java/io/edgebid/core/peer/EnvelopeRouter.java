@@ -1,0 +1,137 @@
+package io.edgebid.core.peer;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.SiteMessages;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LeaderTime;
+import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.proto.SiteMessage;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Wraps messages in envelopes and routes them to other sites' leaders. Each envelope doubles as a round trip sample. */
+public final class EnvelopeRouter {
+    /** Keeps an envelope far below the frame size limit. */
+    private static final int MAX_MESSAGES_PER_ENVELOPE = 512;
+    /** Clock drift over a longer delay would make the sample useless. */
+    private static final long MAX_ECHO_DELAY = Timing.fromMillis(250);
+    /** After this long, all known voters may have been replaced. */
+    private static final long VOTER_SEARCH_DELAY = Timing.fromMillis(2000);
+
+    /** Takes one envelope for the given nodes of a site, each of which relays it to its leader. */
+    public interface Sink {
+        void send(String site, List<Integer> nodes, SiteEnvelope envelope, boolean background);
+    }
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final Supplier<LoadReport> reportSupplier;
+
+    public EnvelopeRouter(LeaderContext context, PeerTable peers, Supplier<LoadReport> reportSupplier) {
+        this.context = context;
+        this.peers = peers;
+        this.reportSupplier = reportSupplier;
+    }
+
+    /** Learns from the header of an envelope. Returns whether it comes from a new leader of that site. */
+    public boolean receive(Peer peer, SiteEnvelope envelope) {
+        long previousTerm = peer.getLatestTime().getTerm();
+        int previousLeader = peer.getLeader();
+        boolean newer = peer.update(envelope, context.getNowNanos());
+        LeaderTime echo = envelope.getEcho();
+        if (echo.getTerm() == context.getLedger().getTerm()) {
+            peer.acknowledge(echo.getNanos());
+            if (envelope.getEchoDelayNanos() <= MAX_ECHO_DELAY) {
+                long rttNanos = Math.max(
+                        0, context.getAge(echo.getNanos()) - Timing.subtractDrift(envelope.getEchoDelayNanos()));
+                if (peer.getRtt().isMeasured()) {
+                    peers.addQueueingDelay(rttNanos - peer.getRtt().getMedianNanos());
+                }
+                peer.getRtt().addSample(echo.getNanos(), rttNanos, newer && hasProbeReply(envelope));
+            }
+        }
+        return previousTerm == 0
+                ? peer.getLeader() != previousLeader
+                : peer.getLatestTime().getTerm() != previousTerm;
+    }
+
+    /** Sends every message that waits for no commit. */
+    public void flush(Supplier<List<Integer>> voters, Sink sink) {
+        SiteMessages messages = context.getSendableMessages();
+        if (messages.isEmpty()) {
+            return;
+        }
+        SiteEnvelope.Builder header = SiteEnvelope.newBuilder()
+                .setLeader(context.getNode().index())
+                .addAllVoters(voters.get())
+                .setSent(LeaderTime.newBuilder()
+                        .setTerm(context.getLedger().getTerm())
+                        .setNanos(context.getNowNanos()));
+        messages.drain((site, siteMessages) -> {
+            for (int start = 0; start < siteMessages.size(); start += MAX_MESSAGES_PER_ENVELOPE) {
+                int end = Math.min(siteMessages.size(), start + MAX_MESSAGES_PER_ENVELOPE);
+                send(peers.getPeer(site), header.clone(), siteMessages.subList(start, end), sink);
+            }
+        });
+    }
+
+    private void send(Peer peer, SiteEnvelope.Builder envelope, List<SiteMessage> messages, Sink sink) {
+        boolean background = true;
+        boolean reportRequired = false;
+        for (SiteMessage message : messages) {
+            switch (message.getBodyCase()) {
+                case ANNOUNCEMENT, AWARD, CONFIRM, SUSPEND -> {
+                    background = false;
+                    peer.expectReply(context.getNowNanos());
+                }
+                case BID, DECLINE -> {
+                    background = false;
+                    reportRequired = true;
+                }
+                case RELEASE, STATUS -> background = false;
+                case PROBE, LEASE_REQUEST, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
+                case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
+                case LEASE_GRANT, WITNESS_REPLY, BODY_NOT_SET -> {}
+            }
+        }
+        if (reportRequired) {
+            envelope.setReport(reportSupplier.get());
+        }
+        if (peer.getReceiptNanos() != Timing.NEVER) {
+            envelope.setEcho(peer.getLatestTime()).setEchoDelayNanos(context.getAge(peer.getReceiptNanos()));
+        }
+        sink.send(
+                peer.getId(),
+                chooseNodes(peer),
+                envelope.addAllMessages(messages).build(),
+                background);
+    }
+
+    /** Addresses the known leader, or every voter while that leader is silent or not yet heard in this term. */
+    private List<Integer> chooseNodes(Peer peer) {
+        if (!peers.isSilent(peer) && peer.getReceiptNanos() != Timing.NEVER) {
+            return List.of(peer.getLeader());
+        }
+        if (peer.getSilenceNanos(context.getNowNanos()) < VOTER_SEARCH_DELAY) {
+            return peer.getVoters();
+        }
+        List<Machine> machines = peer.getSite().machines();
+        int randomNode =
+                machines.get(context.getRandom().nextInt(machines.size())).node();
+        return Stream.concat(peer.getVoters().stream(), Stream.of(randomNode))
+                .distinct()
+                .toList();
+    }
+
+    private static boolean hasProbeReply(SiteEnvelope envelope) {
+        for (SiteMessage message : envelope.getMessagesList()) {
+            if (message.hasProbeReply()) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

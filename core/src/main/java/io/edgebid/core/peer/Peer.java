@@ -1,0 +1,131 @@
+package io.edgebid.core.peer;
+
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LeaderTime;
+import io.edgebid.core.proto.SiteEnvelope;
+import java.util.List;
+
+/** Another site, as this site's leader knows it. Nothing here is durable. */
+public final class Peer {
+    /** Allows for two commits and a busy process at the peer. */
+    private static final long REPLY_SLACK = Timing.fromMillis(60);
+    /** A leader that has been silent this long is replaced even by one with a lower term, as after a loss of data. */
+    private static final long LEADER_RETENTION = Timing.fromMillis(5000);
+
+    private final Site site;
+    private final RttEstimator rtt = new RttEstimator();
+    private final LoadEstimate load;
+    private List<Integer> voters;
+    private int leader;
+    private LeaderTime latestTime = LeaderTime.getDefaultInstance();
+    private long receiptNanos = Timing.NEVER;
+    private long unansweredSinceNanos = Timing.NEVER;
+    private long probeNanos = Timing.NEVER;
+
+    Peer(Site site) {
+        this.site = site;
+        this.load = new LoadEstimate(site);
+        this.voters = site.listInitialVoters();
+        this.leader = voters.getFirst();
+    }
+
+    public String getId() {
+        return site.id();
+    }
+
+    public Site getSite() {
+        return site;
+    }
+
+    public RttEstimator getRtt() {
+        return rtt;
+    }
+
+    public LoadEstimate getLoad() {
+        return load;
+    }
+
+    /** Returns the newest clock reading received from the peer's leader. */
+    public LeaderTime getLatestTime() {
+        return latestTime;
+    }
+
+    /** Returns when {@link #getLatestTime} arrived, which is later than when it was read. */
+    public long getReceiptNanos() {
+        return receiptNanos;
+    }
+
+    /** Returns how long the oldest message that needs a reply has had none; 0 if there is no such message. */
+    public long getSilenceNanos(long nowNanos) {
+        return unansweredSinceNanos == Timing.NEVER ? 0 : nowNanos - unansweredSinceNanos;
+    }
+
+    long getBaseReplyTimeout() {
+        return 2 * rtt.getMedianNanos() + REPLY_SLACK;
+    }
+
+    int getLeader() {
+        return leader;
+    }
+
+    List<Integer> getVoters() {
+        return voters;
+    }
+
+    long getProbeNanos() {
+        return probeNanos;
+    }
+
+    void setProbeNanos(long nanos) {
+        probeNanos = nanos;
+    }
+
+    void expectReply(long nowNanos) {
+        if (unansweredSinceNanos == Timing.NEVER) {
+            unansweredSinceNanos = nowNanos;
+        }
+    }
+
+    /** Notes that the peer has received what was sent at {@code sentNanos}. */
+    void acknowledge(long sentNanos) {
+        if (sentNanos >= unansweredSinceNanos) {
+            unansweredSinceNanos = Timing.NEVER;
+        }
+    }
+
+    /** Takes the routing and load from the envelope, unless a newer one has arrived. Returns whether it did. */
+    boolean update(SiteEnvelope envelope, long nowNanos) {
+        LeaderTime sent = envelope.getSent();
+        boolean newer = sent.getTerm() == latestTime.getTerm()
+                ? sent.getNanos() > latestTime.getNanos()
+                : sent.getTerm() > latestTime.getTerm() || nowNanos - receiptNanos > LEADER_RETENTION;
+        if (newer) {
+            latestTime = sent;
+            receiptNanos = nowNanos;
+            setRoute(envelope.getLeader(), envelope.getVotersList());
+        }
+        if (envelope.hasReport() && sent.equals(latestTime)) {
+            load.setReport(envelope.getReport(), nowNanos);
+        }
+        return newer;
+    }
+
+    void setRoute(int newLeader, List<Integer> newVoters) {
+        if (isNode(newLeader)) {
+            leader = newLeader;
+        }
+        if (!newVoters.equals(voters)
+                && !newVoters.isEmpty()
+                && newVoters.stream().allMatch(this::isNode)) {
+            voters = newVoters;
+        }
+    }
+
+    /** A peer whose directory is newer may name a node that this site has no address for. */
+    private boolean isNode(int index) {
+        return index >= 0
+                && index < site.machines().size()
+                && site.machines().get(index).node() == index;
+    }
+}

@@ -1,0 +1,114 @@
+package io.edgebid.core.peer;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.PeerSummary;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The sites that this leader has dealt with, and the bounded set among them that it may announce to. */
+public final class PeerTable {
+    static final int MAX_CANDIDATE_COUNT = 128;
+
+    private static final long MAX_QUEUEING_DELAY = Timing.fromMillis(150);
+
+    private final LeaderContext context;
+    private final Map<String, Peer> peersById = new LinkedHashMap<>();
+    private final List<Peer> candidates = new ArrayList<>();
+    private long queueingDelayNanos;
+
+    /** Starts from what the previous leader knew, so that a failover does not wait for new measurements. */
+    public PeerTable(LeaderContext context, List<PeerSummary> inherited) {
+        this.context = context;
+        for (PeerSummary summary : inherited) {
+            if (context.getDirectory().containsSite(summary.getSite())) {
+                Peer peer = getPeer(summary.getSite());
+                peer.setRoute(summary.getLeader(), summary.getVotersList());
+                peer.getRtt().importWindowMicros(summary.getRttSamplesMicrosList());
+                if (summary.getCandidate()) {
+                    candidates.add(peer);
+                }
+            }
+        }
+        if (candidates.isEmpty()) {
+            chooseCandidates();
+        }
+    }
+
+    public Peer getPeer(String siteId) {
+        Peer peer = peersById.get(siteId);
+        if (peer == null) {
+            peer = new Peer(context.getDirectory().getSite(siteId));
+            peersById.put(siteId, peer);
+        }
+        return peer;
+    }
+
+    public List<Peer> getCandidates() {
+        return candidates;
+    }
+
+    public List<Peer> listNearestCandidates(int count) {
+        return candidates.stream()
+                .sorted(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()))
+                .limit(count)
+                .toList();
+    }
+
+    /**
+     * Returns how long to wait for a reply before trying again or elsewhere. It grows with the queueing delay seen
+     * lately, since retrying early under overload only adds load.
+     */
+    public long getReplyTimeout(Peer peer) {
+        return peer.getBaseReplyTimeout() + 2 * queueingDelayNanos;
+    }
+
+    public boolean isSilent(Peer peer) {
+        return peer.getSilenceNanos(context.getNowNanos()) > getReplyTimeout(peer);
+    }
+
+    public List<PeerSummary> summarize() {
+        Set<Peer> candidateSet = new HashSet<>(candidates);
+        return peersById.values().stream()
+                .map(peer -> PeerSummary.newBuilder()
+                        .setSite(peer.getId())
+                        .setLeader(peer.getLeader())
+                        .addAllVoters(peer.getVoters())
+                        .addAllRttSamplesMicros(peer.getRtt().exportWindowMicros())
+                        .setCandidate(candidateSet.contains(peer))
+                        .build())
+                .toList();
+    }
+
+    Collection<Peer> getPeers() {
+        return peersById.values();
+    }
+
+    void addQueueingDelay(long delayNanos) {
+        queueingDelayNanos += (Math.clamp(delayNanos, 0, MAX_QUEUEING_DELAY) - queueingDelayNanos) / 8;
+    }
+
+    /** Fills up to half of the set from this site's district, and the rest at random. */
+    private void chooseCandidates() {
+        List<Site> sites = new ArrayList<>(context.getDirectory().getSites());
+        sites.removeIf(site -> context.isLocal(site.id()));
+        Collections.shuffle(sites, context.getRandom());
+        String district = context.getSite().district();
+        Stream<Site> neighbors =
+                sites.stream().filter(site -> site.district().equals(district)).limit(MAX_CANDIDATE_COUNT / 2);
+        Stream.concat(neighbors, sites.stream())
+                .map(Site::id)
+                .distinct()
+                .limit(MAX_CANDIDATE_COUNT)
+                .forEach(siteId -> candidates.add(getPeer(siteId)));
+    }
+}

@@ -1,0 +1,114 @@
+package io.edgebid.core.peer;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Probe;
+import io.edgebid.core.proto.SiteMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Measures round trips to the candidates at a bounded rate, and asks the nearest few for their load. */
+public final class Prober {
+    private static final int MAX_PROBES_PER_TICK = 24;
+    private static final int NEIGHBOR_COUNT = 8;
+    private static final long STEADY_INTERVAL = Timing.fromMillis(6000);
+    /** For neighbors, and for hosts, whose tasks must move when the link degrades. */
+    private static final long WATCHED_INTERVAL = Timing.fromMillis(2000);
+
+    private static final long SILENT_INTERVAL = Timing.fromMillis(400);
+    /** The first outliers are usually a burst, which quick probing would make worse. */
+    private static final long OUTLIER_INTERVAL = Timing.fromMillis(800);
+
+    private static final int SLOW_OUTLIER_COUNT = 2;
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final Map<Peer, List<Runnable>> sampleListeners = new HashMap<>();
+    private Set<Peer> neighbors = Set.of();
+    private long neighborsNanos = Timing.NEVER;
+    private int nextIndex;
+
+    public Prober(LeaderContext context, PeerTable peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    /** Tells every known site about this leader, so that it resends what the previous one left unanswered. */
+    public void start() {
+        for (Peer peer : peers.getPeers()) {
+            sendProbe(peer);
+            // Spreads the later probes over the interval.
+            peer.setProbeNanos(context.getNowNanos() - context.getRandom().nextLong(STEADY_INTERVAL));
+        }
+    }
+
+    public void tick() {
+        List<Peer> candidates = peers.getCandidates();
+        if (context.getAge(neighborsNanos) >= WATCHED_INTERVAL) {
+            neighborsNanos = context.getNowNanos();
+            neighbors = Set.copyOf(peers.listNearestCandidates(NEIGHBOR_COUNT));
+        }
+        int probeCount = 0;
+        for (int visited = 0; visited < candidates.size() && probeCount < MAX_PROBES_PER_TICK; visited++) {
+            nextIndex = (nextIndex + 1) % candidates.size();
+            Peer peer = candidates.get(nextIndex);
+            if (isDue(peer)) {
+                sendProbe(peer);
+                probeCount++;
+            }
+        }
+    }
+
+    /** Runs {@code onSample} after the next probe reply, sending a probe unless one is already on its way for that. */
+    public void requestSample(Peer peer, Runnable onSample) {
+        if (!sampleListeners.containsKey(peer) || context.getAge(peer.getProbeNanos()) > peers.getReplyTimeout(peer)) {
+            sendProbe(peer);
+        }
+        sampleListeners.computeIfAbsent(peer, _ -> new ArrayList<>()).add(onSample);
+    }
+
+    public void handleProbeReply(Peer peer) {
+        List<Runnable> listeners = sampleListeners.remove(peer);
+        if (listeners != null) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    public void handleProbe(String site, Probe probe) {
+        context.sendImmediately(site, SiteMessage.newBuilder().setProbeReply(probe));
+    }
+
+    /** Returns whether every candidate is measured, optionally ignoring those that do not reply. */
+    public boolean isSettled(boolean ignoreSilent) {
+        return peers.getCandidates().stream()
+                .allMatch(peer -> peer.getRtt().isSettled() || (ignoreSilent && peers.isSilent(peer)));
+    }
+
+    private boolean isDue(Peer peer) {
+        long age = context.getAge(peer.getProbeNanos());
+        RttEstimator rtt = peer.getRtt();
+        if (peer.getSilenceNanos(context.getNowNanos()) > 0) {
+            return age >= SILENT_INTERVAL && peers.isSilent(peer);
+        }
+        if (!rtt.isSettled() || rtt.getOutlierCount() > SLOW_OUTLIER_COUNT) {
+            return true;
+        }
+        if (rtt.getOutlierCount() > 0) {
+            return age >= OUTLIER_INTERVAL;
+        }
+        return age >= STEADY_INTERVAL
+                || (age >= WATCHED_INTERVAL
+                        && (neighbors.contains(peer)
+                                || context.getLedger().getTasks().hasTasksAt(peer.getId())));
+    }
+
+    private void sendProbe(Peer peer) {
+        peer.setProbeNanos(context.getNowNanos());
+        context.sendImmediately(
+                peer.getId(),
+                SiteMessage.newBuilder().setProbe(Probe.newBuilder().setReportRequested(neighbors.contains(peer))));
+    }
+}

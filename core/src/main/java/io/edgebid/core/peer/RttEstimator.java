@@ -1,0 +1,149 @@
+package io.edgebid.core.peer;
+
+import io.edgebid.core.model.Timing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Estimates a link's mean round trip from samples that also contain queueing delay.
+ *
+ * <p>A window of probe samples describes the link. A sample far above it may be a busy process or a slower link, so it
+ * is set aside, and only an unbroken series of them replaces the window.
+ */
+public final class RttEstimator {
+    static final int WINDOW_SIZE = 16;
+
+    /** A window that is still wide after this many samples shows real jitter, not start-up noise. */
+    private static final int SETTLED_SAMPLE_COUNT = 40;
+
+    private static final int MAX_RECENT_COUNT = 32;
+    private static final long NOISE = Timing.fromMillis(2);
+
+    private record Sample(long startNanos, long rttNanos) {}
+
+    private final Deque<Long> window = new ArrayDeque<>();
+    private final List<Long> outliers = new ArrayList<>();
+    /** Suffix minima of the samples: each is lower than all that follow it. */
+    private final Deque<Sample> recent = new ArrayDeque<>();
+
+    private int sampleCount;
+    private long minimum;
+    private long median;
+    private long upperBound = Long.MAX_VALUE;
+
+    public boolean isMeasured() {
+        return window.size() == WINDOW_SIZE;
+    }
+
+    public long getMedianNanos() {
+        return median;
+    }
+
+    /** Returns the median to 0.01 ms. */
+    public double getMedianMillis() {
+        return Math.round(median / 1e4) / 100.0;
+    }
+
+    /** Returns a value that the mean is very unlikely to exceed; {@code Long.MAX_VALUE} until the link is measured. */
+    public long getUpperBoundNanos() {
+        return upperBound;
+    }
+
+    /**
+     * Returns whether the mean is within {@code limitNanos} by the window, and also by a sample that began at or after
+     * {@code sinceNanos}. The second test catches a link that changed too recently for the window to show it.
+     */
+    public boolean isVerifiedWithin(long limitNanos, long sinceNanos) {
+        if (upperBound > limitNanos) {
+            return false;
+        }
+        for (Sample sample : recent) {
+            if (sample.startNanos() >= sinceNanos) {
+                return sample.rttNanos() + (median - minimum) <= limitNanos;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether more samples are unlikely to lower the upper bound by much. */
+    boolean isSettled() {
+        return isMeasured() && (upperBound - minimum <= NOISE || sampleCount >= SETTLED_SAMPLE_COUNT);
+    }
+
+    int getOutlierCount() {
+        return outliers.size();
+    }
+
+    /** Only probe samples enter the window: the others come in bursts, when queueing delay is highest. */
+    void addSample(long startNanos, long rttNanos, boolean probe) {
+        if (recent.isEmpty() || startNanos >= recent.getLast().startNanos()) {
+            while (!recent.isEmpty() && recent.getLast().rttNanos() >= rttNanos) {
+                recent.removeLast();
+            }
+            recent.addLast(new Sample(startNanos, rttNanos));
+            if (recent.size() > MAX_RECENT_COUNT) {
+                recent.removeFirst();
+            }
+        }
+        long tolerance = 4 * (median - minimum) + NOISE;
+        if (isMeasured() && rttNanos > median + tolerance) {
+            if (probe) {
+                addOutlier(rttNanos);
+            }
+            return;
+        }
+        outliers.clear();
+        if (isMeasured() && rttNanos < median - tolerance) {
+            sampleCount = 0;
+        }
+        if (probe) {
+            addToWindow(rttNanos);
+        }
+    }
+
+    List<Integer> exportWindowMicros() {
+        return window.stream()
+                .map(nanos -> Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE))
+                .toList();
+    }
+
+    void importWindowMicros(List<Integer> samplesMicros) {
+        samplesMicros.forEach(micros -> addToWindow(micros * 1000L));
+        if (isMeasured()) {
+            sampleCount = SETTLED_SAMPLE_COUNT;
+        }
+    }
+
+    private void addOutlier(long rttNanos) {
+        outliers.add(rttNanos);
+        if (outliers.size() == WINDOW_SIZE) {
+            sampleCount = 0;
+            outliers.forEach(this::addToWindow);
+            outliers.clear();
+        }
+    }
+
+    private void addToWindow(long rttNanos) {
+        if (isMeasured()) {
+            window.removeFirst();
+        }
+        window.addLast(rttNanos);
+        sampleCount = Math.min(sampleCount + 1, SETTLED_SAMPLE_COUNT);
+        long[] sorted = new long[window.size()];
+        int index = 0;
+        for (long sample : window) {
+            sorted[index++] = sample;
+        }
+        Arrays.sort(sorted);
+        minimum = sorted[0];
+        median = sorted[sorted.length / 2];
+        if (isMeasured()) {
+            // Each term is below the mean of uniform jitter with probability under 0.03%. The first is tight on a
+            // jittery link, and the second ignores a few slow samples on a steady one.
+            upperBound = Math.min(sorted[WINDOW_SIZE - 2], median + 4 * (median - minimum));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.edgebid.node.runtime;
+
+import io.edgebid.core.controller.SiteController;
+import io.edgebid.core.leader.Output;
+import io.edgebid.core.model.FrameSender;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LedgerBatch;
+import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.NodeObserver;
+import io.edgebid.node.replication.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Drives the controller for one term. This is the one place that holds messages back until their records commit. */
+final class LeaderRuntime {
+    /** While this many outputs are committing, further decisions accumulate into the next one: group commit. */
+    private static final int MAX_COMMITTING_COUNT = 2;
+
+    private static final class PendingOutput {
+        final Output output;
+        int incompleteCount;
+
+        PendingOutput(Output output) {
+            this.output = output;
+        }
+    }
+
+    private final String siteId;
+    private final SiteController controller;
+    private final ReplicatedLog log;
+    private final EventLoop loop;
+    private final FrameSender sender;
+    private final NodeObserver observer;
+    private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
+    private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
+    private int inFlightCount;
+    private long wakeNanos = Long.MAX_VALUE;
+    private boolean flushRequested;
+    private boolean closed;
+
+    LeaderRuntime(
+            String siteId,
+            SiteController controller,
+            ReplicatedLog log,
+            EventLoop loop,
+            FrameSender sender,
+            NodeObserver observer) {
+        this.siteId = siteId;
+        this.controller = controller;
+        this.log = log;
+        this.loop = loop;
+        this.sender = sender;
+        this.observer = observer;
+        requestFlush();
+    }
+
+    /** Passes one input to the controller, and handles its effects once the inputs already queued have had their turn. */
+    void deliver(Consumer<SiteController> input) {
+        input.accept(controller);
+        requestFlush();
+    }
+
+    /** Drops every output that has not been released. */
+    void close() {
+        closed = true;
+    }
+
+    private void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            loop.execute(this::flush);
+        }
+    }
+
+    private void flush() {
+        flushRequested = false;
+        if (closed) {
+            return;
+        }
+        controller.endBatch(loop.nanoTime());
+        Output output = inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
+        if (output != null) {
+            enqueue(output);
+        }
+        while (inFlightCount < ReplicatedLog.MAX_IN_FLIGHT_COUNT && !waitingLogCalls.isEmpty()) {
+            inFlightCount++;
+            waitingLogCalls.remove().run();
+        }
+        while (!pendingOutputs.isEmpty() && pendingOutputs.element().incompleteCount == 0) {
+            release(pendingOutputs.remove().output);
+        }
+        controller.sendEnvelopes(this::sendEnvelope, loop.nanoTime());
+        scheduleWake(controller.getNextDueNanos());
+    }
+
+    private void enqueue(Output output) {
+        PendingOutput pending = new PendingOutput(output);
+        Runnable onComplete = () -> {
+            pending.incompleteCount--;
+            inFlightCount--;
+            requestFlush();
+        };
+        for (LedgerBatch entry : output.getEntries()) {
+            pending.incompleteCount++;
+            waitingLogCalls.add(() -> log.append(entry.toByteString(), onComplete));
+        }
+        if (output.getEntries().isEmpty() && output.isLeadershipRequired()) {
+            pending.incompleteCount++;
+            waitingLogCalls.add(() -> log.confirmLeadership(onComplete));
+        }
+        pendingOutputs.add(pending);
+    }
+
+    private void release(Output output) {
+        output.getNodeFrames().forEach(frame -> sender.send(new NodeId(siteId, frame.node()), frame.frame()));
+        controller.releaseSiteMessages(output);
+    }
+
+    private void sendEnvelope(String site, List<Integer> nodes, SiteEnvelope envelope, boolean background) {
+        Frame frame = Frame.newBuilder().setEnvelope(envelope).build();
+        for (int node : nodes) {
+            sender.send(new NodeId(site, node), frame);
+            observer.onEnvelopeSent(background, envelope.getSent().getNanos());
+        }
+    }
+
+    private void scheduleWake(long dueNanos) {
+        if (dueNanos < wakeNanos) {
+            wakeNanos = dueNanos;
+            loop.schedule(Math.max(0, dueNanos - loop.nanoTime()), () -> {
+                if (wakeNanos == dueNanos) {
+                    wakeNanos = Long.MAX_VALUE;
+                    requestFlush();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package io.edgebid.node.runtime;
+
+import io.edgebid.core.controller.SiteController;
+import io.edgebid.core.gateway.Gateway;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaderNotice;
+import io.edgebid.core.proto.PeerSummary;
+import io.edgebid.core.proto.RelayedEnvelope;
+import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.worker.TaskExecutor;
+import io.edgebid.core.worker.Worker;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.NodeObserver;
+import io.edgebid.node.platform.Platform;
+import io.edgebid.node.replication.ReplicatedLog;
+import io.edgebid.node.replication.SiteLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
+public final class Node implements NodeService {
+    private final NodeSettings settings;
+    private final Platform platform;
+    private final EventLoop loop;
+    private final NodeObserver observer;
+    private final ReplicatedLog log;
+    private final Worker worker;
+    private final Gateway gateway;
+    private @Nullable LeaderRuntime leadership;
+    private @Nullable NodeId leader;
+    private LeaderNotice latestNotice = LeaderNotice.getDefaultInstance();
+    private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
+    private List<NodeId> connectedNodes = List.of();
+    private boolean gatewayTickScheduled;
+    private boolean stopped;
+
+    public Node(NodeSettings settings, Platform platform, TaskExecutor executor, NodeObserver observer) {
+        this.settings = settings;
+        this.platform = platform;
+        this.loop = platform.loop();
+        this.observer = observer;
+        Site site = settings.directory().getSite(settings.id().site());
+        long incarnation = platform.random().nextLong();
+        this.worker = new Worker(
+                incarnation,
+                executor,
+                observer,
+                report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
+        this.gateway = new Gateway(
+                incarnation, request -> sendToLeader(Frame.newBuilder().setRequest(request)));
+        this.log = new SiteLog(
+                settings.id(),
+                site,
+                platform,
+                new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading));
+    }
+
+    public void start() {
+        log.start();
+        stepWorker();
+    }
+
+    /** Stops this node's tasks, hands over its leadership and closes its log. */
+    public void stop(Runnable onStopped) {
+        stopped = true;
+        worker.shutDown(loop.nanoTime());
+        stopLeading();
+        log.stop(onStopped);
+    }
+
+    /** Handles a frame from {@code sender}, whose identity the network has authenticated. */
+    public void receive(NodeId sender, Frame frame) {
+        if (!sender.site().equals(settings.id().site())) {
+            if (frame.hasEnvelope()) {
+                receiveEnvelope(sender.site(), frame.getEnvelope());
+            }
+            return;
+        }
+        if (stopped && !frame.hasReplication()) {
+            return;
+        }
+        long nowNanos = loop.nanoTime();
+        switch (frame.getBodyCase()) {
+            case REPLICATION -> log.receive(sender.index(), frame.getReplication());
+            case RELAYED ->
+                deliverIfLeading(controller -> controller.handleEnvelope(
+                        frame.getRelayed().getSite(), frame.getRelayed().getEnvelope(), nowNanos));
+            case REQUEST ->
+                deliverIfLeading(controller -> controller.handleRequest(sender.index(), frame.getRequest(), nowNanos));
+            case WORKER_REPORT ->
+                deliverIfLeading(
+                        controller -> controller.handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos));
+            case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
+            case REPLY -> gateway.handleReply(frame.getReply(), nowNanos);
+            case LEADER_NOTICE -> handleLeaderNotice(sender, frame.getLeaderNotice());
+            case ENVELOPE, BODY_NOT_SET -> {}
+        }
+    }
+
+    @Override
+    public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
+        gateway.handleRequest(request, onReply, loop.nanoTime());
+        scheduleGatewayTick();
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        return new NodeStatus(
+                latestNotice.getReady() && worker.hasLease(loop.nanoTime()), leadership != null, log.isVoter());
+    }
+
+    @Override
+    public void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult) {
+        log.forceRecovery(onResult);
+    }
+
+    private void startLeading(Ledger ledger) {
+        if (!stopped) {
+            LeaderContext context =
+                    new LeaderContext(settings.id(), settings.directory(), ledger, platform.random(), loop.nanoTime());
+            SiteController controller = new SiteController(context, settings.policy(), latestSummary, log::getVoters);
+            leadership = new LeaderRuntime(settings.id().site(), controller, log, loop, this::send, observer);
+        }
+    }
+
+    private void stopLeading() {
+        if (leadership != null) {
+            leadership.close();
+            leadership = null;
+        }
+    }
+
+    private void deliverIfLeading(Consumer<SiteController> input) {
+        if (leadership != null) {
+            leadership.deliver(input);
+        }
+    }
+
+    private void receiveEnvelope(String site, SiteEnvelope envelope) {
+        if (leadership != null) {
+            leadership.deliver(controller -> controller.handleEnvelope(site, envelope, loop.nanoTime()));
+        } else {
+            sendToLeader(Frame.newBuilder()
+                    .setRelayed(RelayedEnvelope.newBuilder().setSite(site).setEnvelope(envelope)));
+        }
+    }
+
+    private void handleLeaderNotice(NodeId sender, LeaderNotice notice) {
+        if (notice.getTerm() < latestNotice.getTerm()) {
+            return;
+        }
+        boolean leaderChanged = notice.getTerm() > latestNotice.getTerm();
+        latestNotice = notice;
+        leader = sender;
+        if (leaderChanged) {
+            worker.sendHeartbeat(loop.nanoTime());
+            gateway.handleLeaderChange(loop.nanoTime());
+        }
+        if (notice.getPeersCount() > 0 || !log.isVoter()) {
+            latestSummary = notice;
+            connectToPeers(notice.getPeersList());
+        }
+    }
+
+    /** Every voter connects to every voter of its site's peers, so that no failover waits for a handshake. */
+    private void connectToPeers(List<PeerSummary> peers) {
+        List<NodeId> nodes = new ArrayList<>();
+        for (PeerSummary peer : peers) {
+            if (peer.getCandidate()) {
+                peer.getVotersList().forEach(voter -> nodes.add(new NodeId(peer.getSite(), voter)));
+            }
+        }
+        if (!nodes.equals(connectedNodes)) {
+            connectedNodes = nodes;
+            platform.network().keepConnected(nodes);
+        }
+    }
+
+    private void stepWorker() {
+        if (!stopped) {
+            worker.step(loop.nanoTime());
+            loop.schedule(Worker.STEP_INTERVAL, this::stepWorker);
+        }
+    }
+
+    private void scheduleGatewayTick() {
+        if (!gatewayTickScheduled && gateway.hasOpenCalls()) {
+            gatewayTickScheduled = true;
+            loop.schedule(Gateway.TICK_INTERVAL, () -> {
+                gatewayTickScheduled = false;
+                gateway.tick(loop.nanoTime());
+                scheduleGatewayTick();
+            });
+        }
+    }
+
+    private void sendToLeader(Frame.Builder frame) {
+        if (leader != null) {
+            send(leader, frame.build());
+        }
+    }
+
+    private void send(NodeId destination, Frame frame) {
+        if (destination.equals(settings.id())) {
+            loop.execute(() -> receive(destination, frame));
+        } else {
+            platform.network().send(destination, frame);
+        }
+    }
+}
