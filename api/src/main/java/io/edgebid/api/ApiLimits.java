@@ -55,6 +55,14 @@ public final class ApiLimits {
         return value;
     }
 
+    /** Accepts null, the value of an absent optional field. */
+    public static void checkDecimalRange(String field, @Nullable Double value, double minimum, double maximum) {
+        if (value != null && !(value >= minimum && value <= maximum)) {
+            throw new IllegalArgumentException(
+                    field + " must be from " + minimum + " to " + maximum + ", got " + value);
+        }
+    }
+
     static void checkPositive(String field, double value, int maximum) {
         if (!(value > 0 && value <= maximum)) {
             throw new IllegalArgumentException(field + " must be above 0 and at most " + maximum + ", got " + value);

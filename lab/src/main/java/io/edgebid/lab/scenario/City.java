@@ -1,5 +1,6 @@
 package io.edgebid.lab.scenario;
 
+import static io.edgebid.api.ApiLimits.checkDecimalRange;
 import static io.edgebid.api.ApiLimits.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
@@ -95,10 +96,10 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             long machineCount = machines.stream().mapToLong(MachineGroup::count).sum();
             checkRange(
                     "the number of machines", Math.clamp(machineCount, 0, Integer.MAX_VALUE), 1, MAX_MACHINES_PER_SITE);
-            checkOptionalRange("latitude", latitude, -90, 90);
-            checkOptionalRange("longitude", longitude, -180, 180);
-            checkOptionalRange("high_watermark", highWatermark, 0, 1);
-            checkOptionalRange("low_watermark", lowWatermark, 0, requireNonNullElse(highWatermark, 1.0));
+            checkDecimalRange("latitude", latitude, -90, 90);
+            checkDecimalRange("longitude", longitude, -180, 180);
+            checkDecimalRange("high_watermark", highWatermark, 0, 1);
+            checkDecimalRange("low_watermark", lowWatermark, 0, requireNonNullElse(highWatermark, 1.0));
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -114,13 +115,6 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                 }
             }
             return new Site(id, requireNonNullElse(district, ""), uplinkMbps, expanded);
-        }
-
-        private static void checkOptionalRange(String field, @Nullable Double value, double minimum, double maximum) {
-            if (value != null && !(value >= minimum && value <= maximum)) {
-                throw new IllegalArgumentException(
-                        field + " must be from " + minimum + " to " + maximum + ", got " + value);
-            }
         }
     }
 

@@ -1,0 +1,99 @@
+package io.edgebid.lab.scenario.generator;
+
+import static io.edgebid.lab.scenario.MachineSelector.Role.ALL;
+import static io.edgebid.lab.scenario.MachineSelector.Role.LEADER;
+
+import io.edgebid.lab.scenario.MachineSelector;
+import io.edgebid.lab.scenario.WorkloadEvent;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.scenario.WorkloadEvent.Heal;
+import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
+import io.edgebid.lab.scenario.WorkloadEvent.Kill;
+import io.edgebid.lab.scenario.WorkloadEvent.Partition;
+import io.edgebid.lab.scenario.WorkloadEvent.Pause;
+import io.edgebid.lab.scenario.WorkloadEvent.Restart;
+import io.edgebid.lab.scenario.WorkloadEvent.Resume;
+import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
+import io.edgebid.lab.scenario.generator.GeneratorSettings.Faults;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Adds faults at the peak of the first burst, and repairs each after every lease has lapsed. */
+final class FaultGenerator {
+    private static final int OUTAGE_MS = 7_000;
+    private static final int FAULT_GAP_MS = 100;
+
+    private final GeneratorSettings settings;
+    private final Random random;
+    private final List<Integer> healthySites = new ArrayList<>();
+    private final List<WorkloadEvent> events = new ArrayList<>();
+    private double atMs;
+
+    private FaultGenerator(GeneratorSettings settings, Random random) {
+        this.settings = settings;
+        this.random = random;
+        atMs = Math.rint(settings.burstMs / 2.0);
+    }
+
+    static List<WorkloadEvent> generateFaults(GeneratorSettings settings, Random random) {
+        FaultGenerator generator = new FaultGenerator(settings, random);
+        if (settings.faults != Faults.NONE) {
+            generator.addMachineFaults();
+        }
+        if (settings.faults == Faults.SITE) {
+            generator.addSiteFaults();
+        }
+        return generator.events;
+    }
+
+    private void addMachineFaults() {
+        for (DiskState disk : DiskState.values()) {
+            addCrash(drawSite(disk != DiskState.INTACT), LEADER, disk);
+        }
+        addPause(drawSite(/* prefersOrigin= */ true), LEADER);
+        String site = drawSite(/* prefersOrigin= */ false);
+        events.add(new Isolate(atMs, site, LEADER));
+        events.add(new Heal(atMs + OUTAGE_MS));
+    }
+
+    private void addSiteFaults() {
+        addPause(drawSite(/* prefersOrigin= */ true), ALL);
+        addCrash(drawSite(/* prefersOrigin= */ false), ALL, DiskState.INTACT);
+        for (boolean oneWay : List.of(false, true)) {
+            String site = drawSite(/* prefersOrigin= */ false);
+            events.add(new Partition(atMs, List.of(site), null, oneWay));
+            events.add(new Heal(atMs + OUTAGE_MS));
+        }
+        int nearestHost = Math.min(settings.originCount, settings.siteCount - 1);
+        events.add(
+                new SetLink(atMs, CityGenerator.formatSiteId(0), CityGenerator.formatSiteId(nearestHost), 100, null));
+    }
+
+    private void addCrash(String site, MachineSelector machine, DiskState disk) {
+        events.add(new Kill(atMs, site, machine));
+        events.add(new Restart(atMs + OUTAGE_MS, site, machine, disk));
+    }
+
+    private void addPause(String site, MachineSelector machine) {
+        events.add(new Pause(atMs, site, machine));
+        events.add(new Resume(atMs + OUTAGE_MS, site, machine));
+    }
+
+    /** Advances to the time of the next fault and returns its site. A site has one fault at a time. */
+    private String drawSite(boolean prefersOrigin) {
+        atMs += healthySites.isEmpty() && !events.isEmpty() ? 2 * OUTAGE_MS : FAULT_GAP_MS;
+        if (healthySites.isEmpty()) {
+            IntStream.range(0, settings.siteCount).forEach(healthySites::add);
+            Collections.shuffle(healthySites, random);
+        }
+        Integer site = healthySites.stream()
+                .filter(index -> (index < settings.originCount) == prefersOrigin)
+                .findFirst()
+                .orElse(healthySites.getFirst());
+        healthySites.remove(/* element */ site);
+        return CityGenerator.formatSiteId(site);
+    }
+}

@@ -1,0 +1,124 @@
+package io.edgebid.lab.scenario.generator;
+
+import static io.edgebid.api.ApiLimits.checkDecimalRange;
+import static io.edgebid.api.ApiLimits.checkRange;
+
+import io.edgebid.core.model.Resources;
+import io.edgebid.lab.scenario.City;
+import org.jspecify.annotations.Nullable;
+
+/** What to generate. The defaults are {@link Shape#STADIUM}; set fields to vary it. */
+public final class GeneratorSettings {
+    private static final int MAX_REQUEST_COUNT = 5_000_000;
+    private static final int MAX_CITY_SLOT_COUNT = 4_000_000;
+
+    public int siteCount = 120;
+    public int minMachineCount = 8;
+    public int maxMachineCount = 40;
+    public Topology topology = Topology.MESH;
+    /** The city's area as a multiple of the default. More sites on the same area make it denser. */
+    public double areaScale = 1;
+
+    public ScarceResource scarceResource = ScarceResource.SLOTS;
+    public boolean mixedMachines;
+    public TaskSizes taskSizes = TaskSizes.MIXED;
+    /** Adds one empty site of the largest size beside the origins, which attracts every manager. */
+    public boolean emptySite;
+
+    public int originCount = 20;
+    public int requestCount = 3_000;
+    /** One burst's demand for the scarce resource, divided by the city's spare amount. */
+    public double demandRatio = 0.75;
+
+    public Arrival arrival = Arrival.RANDOM;
+    public int burstMs = 10_000;
+    /** With several bursts, each submitted task completes before the same point of the next burst. */
+    public int burstCount = 1;
+    /** The running time of timed submissions; null for long-lived tasks. */
+    public @Nullable Double taskDurationS;
+
+    /** The fraction of requests that move a preloaded task, while the origin has any left. */
+    public double offloadFraction = 0.57;
+    /** The fraction of those moves that are sheds. */
+    public double shedFraction;
+    /** The fraction of requests whose task is cancelled afterwards. */
+    public double cancelFraction;
+
+    public Faults faults = Faults.NONE;
+
+    /** How sites are linked. */
+    public enum Topology {
+        /** Each site links to its nearest neighbors and to a backbone. */
+        MESH,
+        RING,
+        STAR,
+        /** Dense districts that are far apart. */
+        CLUSTERED,
+        /** Every pair has its own link, and a detour is often shorter. */
+        NON_METRIC
+    }
+
+    /** The resource that runs out first. */
+    public enum ScarceResource {
+        SLOTS,
+        MEMORY,
+        UPLINK;
+
+        long getAmount(Resources resources) {
+            return switch (this) {
+                case SLOTS -> resources.acceleratorSlots();
+                case MEMORY -> resources.memoryMib();
+                case UPLINK -> resources.uplinkMbps();
+            };
+        }
+    }
+
+    /** Small tasks take one slot, large ones several. */
+    public enum TaskSizes {
+        SMALL,
+        MIXED,
+        LARGE
+    }
+
+    /** The order of requests within a burst. */
+    public enum Arrival {
+        RANDOM,
+        LOOSE_FIRST,
+        TIGHT_FIRST,
+        LARGE_LAST
+    }
+
+    /** Each level includes the previous one. */
+    public enum Faults {
+        NONE,
+        MACHINE,
+        SITE
+    }
+
+    /** Sets the number of sites, and keeps the origins and requests per site. */
+    public void scaleToSiteCount(int count) {
+        originCount = (int) Math.ceilDiv((long) originCount * count, siteCount);
+        requestCount = (int) Math.ceilDiv((long) requestCount * count, siteCount);
+        siteCount = count;
+    }
+
+    void checkValues() {
+        checkRange("site count", siteCount, 2, topology == Topology.NON_METRIC ? 1_500 : City.MAX_SITE_COUNT);
+        checkRange("origin count", originCount, 1, siteCount);
+        checkRange(
+                "maximum machine count",
+                maxMachineCount,
+                1,
+                Math.min(
+                        City.MAX_MACHINES_PER_SITE, MAX_CITY_SLOT_COUNT / CityGenerator.SLOTS_PER_MACHINE / siteCount));
+        checkRange("minimum machine count", minMachineCount, 1, maxMachineCount);
+        checkRange("request count", requestCount, 1, MAX_REQUEST_COUNT);
+        checkRange("burst length in ms", burstMs, 1, 3_600_000);
+        checkRange("burst count", burstCount, 1, requestCount);
+        checkDecimalRange("area scale", areaScale, 0.001, 1_000);
+        checkDecimalRange("demand ratio", demandRatio, 0.001, 1_000);
+        checkDecimalRange("offload fraction", offloadFraction, 0, 1);
+        checkDecimalRange("shed fraction", shedFraction, 0, 1);
+        checkDecimalRange("cancel fraction", cancelFraction, 0, 1);
+    }
+}

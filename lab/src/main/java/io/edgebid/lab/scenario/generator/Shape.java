@@ -1,0 +1,66 @@
+package io.edgebid.lab.scenario.generator;
+
+import io.edgebid.lab.scenario.generator.GeneratorSettings.Arrival;
+import io.edgebid.lab.scenario.generator.GeneratorSettings.ScarceResource;
+import io.edgebid.lab.scenario.generator.GeneratorSettings.TaskSizes;
+
+/** Named settings. */
+public enum Shape {
+    STADIUM,
+    SMALL,
+    HERDING,
+    OVERLOAD,
+    FRAGMENTED,
+    SUSTAINED,
+    SINGLE_ORIGIN,
+    REPEATED_BURSTS,
+    WIDE,
+    DENSE;
+
+    public GeneratorSettings createSettings() {
+        GeneratorSettings settings = new GeneratorSettings();
+        switch (this) {
+            case STADIUM -> {}
+            case SMALL -> {
+                settings.siteCount = 6;
+                settings.minMachineCount = 6;
+                settings.maxMachineCount = 10;
+                settings.areaScale = 0.3;
+                settings.originCount = 2;
+                settings.requestCount = 100;
+                settings.burstMs = 2_000;
+            }
+            case HERDING -> {
+                settings.originCount = 40;
+                settings.burstMs = 200;
+                settings.emptySite = true;
+            }
+            case OVERLOAD -> settings.demandRatio = 3;
+            case FRAGMENTED -> {
+                settings.mixedMachines = true;
+                settings.scarceResource = ScarceResource.MEMORY;
+                settings.arrival = Arrival.LARGE_LAST;
+                settings.demandRatio = 0.95;
+            }
+            case SUSTAINED, SINGLE_ORIGIN -> {
+                settings.originCount = this == SUSTAINED ? settings.siteCount : 1;
+                settings.requestCount = this == SUSTAINED ? 75_000 : 30_000;
+                settings.taskSizes = TaskSizes.SMALL;
+                settings.taskDurationS = 1.0;
+                settings.offloadFraction = 0;
+            }
+            case REPEATED_BURSTS -> {
+                settings.burstCount = 10;
+                settings.requestCount = 30_000;
+                settings.offloadFraction = 0;
+            }
+            case WIDE, DENSE -> {
+                settings.siteCount = 1_200;
+                settings.originCount = 200;
+                settings.requestCount = 30_000;
+                settings.areaScale = this == WIDE ? 10 : 1;
+            }
+        }
+        return settings;
+    }
+}
