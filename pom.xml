@@ -21,7 +21,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=io.edgebid -XepOpt:NullAway:UnannotatedSubPackages=io.edgebid.[a-z]+.proto</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=io.edgebid -XepOpt:NullAway:UnannotatedSubPackages=io.edgebid.[a-z]+.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.options>
   </properties>
 
   <dependencyManagement>

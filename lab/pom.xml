@@ -19,5 +19,10 @@
       <groupId>io.edgebid</groupId>
       <artifactId>edgebid-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.ojalgo</groupId>
+      <artifactId>ojalgo</artifactId>
+      <version>57.1.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -20,7 +20,7 @@ public final class Main {
     /** In the order of the help text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             // One class per line.
-            CommandLine.HelpCommand.class);
+            CheckCommand.class, ScenarioCommand.class, CommandLine.HelpCommand.class);
 
     private static final String FOOTER = """
 

@@ -1,0 +1,6 @@
+package io.edgebid.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(name = "scenario", description = "Works with scenarios.", subcommands = GenerateScenarioCommand.class)
+final class ScenarioCommand {}

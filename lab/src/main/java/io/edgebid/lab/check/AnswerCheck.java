@@ -1,0 +1,172 @@
+package io.edgebid.lab.check;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.scenario.WorkloadEvent.Offload;
+import io.edgebid.lab.scenario.WorkloadEvent.Request;
+import io.edgebid.lab.scenario.WorkloadEvent.Shed;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** P4: a request is answered within 2 s, as placed within its latency limit or as refused with no effect. */
+record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
+    static final long ANSWER_TIMEOUT_US = 2_000_000;
+
+    void checkRun() {
+        Set<String> sitesWithUnrecordedMoves = new HashSet<>();
+        run.getRecord().city().sites().stream()
+                .filter(site -> site.highWatermark() != null)
+                .forEach(site -> sitesWithUnrecordedMoves.add(site.id()));
+        for (HistoryLine line : run.getRecord().history()) {
+            // A cancel may have to wait for a lease to end, so it has no deadline.
+            if (line.event() instanceof Request request && request.atMs() != null && !(request instanceof Cancel)) {
+                checkDeadline(line, request);
+                if (request instanceof Shed && !line.answer().isDefinite()) {
+                    sitesWithUnrecordedMoves.add(request.site());
+                }
+            }
+        }
+        for (TaskTimeline task : run.getTasks()) {
+            Submit submit = task.findSubmit();
+            if (submit != null) {
+                checkOutcomes(task, submit, sitesWithUnrecordedMoves);
+                checkUnrequestedPlacements(task, submit);
+            }
+        }
+    }
+
+    private void checkDeadline(HistoryLine line, Request request) {
+        Answer answer = line.answer();
+        long deadlineUs = line.scheduledUs() + ANSWER_TIMEOUT_US;
+        long answeredUs = requireNonNullElse(answer.answeredUs(), Interval.NEVER);
+        Interval wait = new Interval(line.scheduledUs(), Math.min(answeredUs, deadlineUs));
+        if ((answer.isDefinite() && answeredUs <= deadlineUs)
+                || run.getFaults().listQuorumOutages(request.site()).stream()
+                        .anyMatch(outage -> outage.overlaps(wait))) {
+            return;
+        }
+        String problem = answer.answeredUs() == null
+                ? "never answered"
+                : "answered " + answer.outcome() + " after " + (answeredUs - line.scheduledUs()) + " us";
+        violations.accept(Rule.ANSWER_DEADLINE.createViolation(
+                line.scheduledUs(),
+                request.site(),
+                request instanceof TaskRequest taskRequest ? taskRequest.task() : null,
+                problem + ", although the site had a majority of its voters"));
+    }
+
+    private void checkOutcomes(TaskTimeline task, Submit submit, Set<String> sitesWithUnrecordedMoves) {
+        for (HistoryLine request : task.requests()) {
+            Answer answer = request.answer();
+            if (answer.isPlaced() && answer.host() != null) {
+                checkLatency(
+                        submit,
+                        answer.host(),
+                        new Interval(request.scheduledUs(), requireNonNull(answer.answeredUs())));
+            }
+            if (request.event() instanceof Offload) {
+                task.findExecutionBefore(request.scheduledUs())
+                        .filter(source -> !sitesWithUnrecordedMoves.contains(source.site())
+                                && !sitesWithUnrecordedMoves.contains(submit.site()))
+                        .ifPresent(source -> checkOffload(task, submit, request, source));
+            }
+        }
+        if (!task.executions().isEmpty()
+                && task.requests().stream()
+                        .allMatch(request -> !(request.event() instanceof Submit)
+                                || request.answer().isRefused())) {
+            Execution execution = task.executions().getFirst();
+            violations.accept(Rule.REFUSED_SUBMISSION_RAN.createViolation(
+                    execution.startUs(),
+                    submit.site(),
+                    task.id(),
+                    "was refused but ran on " + execution.formatLocation()));
+        }
+    }
+
+    private void checkOffload(TaskTimeline task, Submit submit, HistoryLine offload, Execution source) {
+        Answer answer = offload.answer();
+        if (answer.isPlaced()
+                && source.site().equals(answer.host())
+                && !hasOtherCauseToMove(task, submit, offload, source, requireNonNull(answer.answeredUs()))) {
+            violations.accept(Rule.OFFLOAD_TO_SAME_SITE.createViolation(
+                    offload.scheduledUs(), source.site(), task.id(), "was placed at the site where it already ran"));
+        }
+        if (answer.isRefused()) {
+            task.executions().stream()
+                    .filter(execution -> execution.startUs() > source.startUs()
+                            && !execution.site().equals(source.site()))
+                    .findFirst()
+                    .filter(moved -> !hasOtherCauseToMove(task, submit, offload, source, moved.startUs()))
+                    .ifPresent(moved -> violations.accept(Rule.REFUSED_OFFLOAD_MOVED.createViolation(
+                            moved.startUs(),
+                            source.site(),
+                            task.id(),
+                            "was refused but moved to " + moved.formatLocation())));
+        }
+    }
+
+    /** Returns whether anything but {@code offload} can have moved the task off {@code source} by {@code untilUs}. */
+    private boolean hasOtherCauseToMove(
+            TaskTimeline task, Submit submit, HistoryLine offload, Execution source, long untilUs) {
+        return run.isDisrupted(
+                        submit.site(),
+                        source.site(),
+                        new Interval(Math.min(source.endUs(), offload.scheduledUs()), untilUs))
+                || run.getRoundTrips()
+                        .hasChanged(
+                                submit.site(),
+                                source.site(),
+                                new Interval(source.startUs() - ANSWER_TIMEOUT_US, untilUs))
+                || task.requests().stream()
+                        .anyMatch(other -> other.event() instanceof Offload
+                                && !other.equals(offload)
+                                && !other.answer().isRefused()
+                                && !source.site().equals(other.answer().host())
+                                && new Interval(source.startUs() - ANSWER_TIMEOUT_US, untilUs)
+                                        .overlaps(new Interval(
+                                                other.scheduledUs(),
+                                                requireNonNullElse(
+                                                        other.answer().answeredUs(), Interval.NEVER))));
+    }
+
+    /** A placement after a fault answers no request, but the limit binds it too. */
+    private void checkUnrequestedPlacements(TaskTimeline task, Submit submit) {
+        for (Reservation hold : task.reservations()) {
+            if (hold.isConfirmedHold()
+                    && task.requests().stream()
+                            .noneMatch(request ->
+                                    hold.site().equals(request.answer().host()))) {
+                checkLatency(
+                        submit,
+                        hold.site(),
+                        new Interval(
+                                task.findExecutionBefore(hold.getStartUs())
+                                                .map(Execution::endUs)
+                                                .filter(endUs -> endUs < hold.getStartUs())
+                                                .orElse(hold.getStartUs())
+                                        - ANSWER_TIMEOUT_US,
+                                hold.getEndUs()));
+            }
+        }
+    }
+
+    private void checkLatency(Submit submit, String host, Interval negotiation) {
+        double rttMs = run.getRoundTrips().getMeanMs(submit.site(), host, negotiation.startUs());
+        if (rttMs > submit.latencyLimitMs() && !run.getRoundTrips().hasChanged(submit.site(), host, negotiation)) {
+            violations.accept(Rule.LATENCY_LIMIT.createViolation(
+                    negotiation.endUs(),
+                    host,
+                    submit.task(),
+                    "was placed " + rttMs + " ms from origin " + submit.site() + ", over its latency_limit_ms of "
+                            + submit.latencyLimitMs()));
+        }
+    }
+}

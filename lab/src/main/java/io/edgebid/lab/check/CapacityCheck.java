@@ -1,0 +1,142 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Resources;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.SiteUsage;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.LedgerLine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** P1: holds and commitments stay within the declared capacity, and every execution has a commitment. */
+public record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
+    void checkRun() {
+        for (CitySite site : run.getRecord().city().sites()) {
+            run.getRecord()
+                    .ledgers()
+                    .getOrDefault(site.id(), List.of())
+                    .forEach(new LedgerReplay(site, violations)::applyLine);
+        }
+        for (TaskTimeline task : run.getTasks()) {
+            task.executions().forEach(execution -> checkCommitments(task, execution));
+        }
+    }
+
+    private void checkCommitments(TaskTimeline task, Execution execution) {
+        Submit submit = task.findSubmit();
+        Resources demand = submit == null ? Resources.ZERO : submit.getResources();
+        checkCoverage(task, execution, demand, "its resources", reservation -> reservation.isOnMachineOf(execution));
+        if (submit != null
+                && submit.getForwardingResources().uplinkMbps() > 0
+                && !execution.site().equals(submit.site())) {
+            checkCoverage(
+                    task,
+                    execution,
+                    submit.getForwardingResources(),
+                    "forwarding_mbps at its origin",
+                    reservation ->
+                            reservation.isForwarding() && reservation.site().equals(submit.site()));
+        }
+    }
+
+    private void checkCoverage(
+            TaskTimeline task,
+            Execution execution,
+            Resources demand,
+            String demandName,
+            Predicate<Reservation> isAtLocation) {
+        long coveredUntilUs = execution.startUs();
+        for (Reservation reservation : task.reservations()) {
+            if (!reservation.isHold()
+                    && isAtLocation.test(reservation)
+                    && !hasNegativeAmount(
+                            Reservation.getResources(reservation.line()).minus(demand))
+                    && reservation.getStartUs() <= coveredUntilUs + run.getClockErrorUs()) {
+                if (reservation.getEndUs() + run.getClockErrorUs() >= execution.endUs()) {
+                    return;
+                }
+                coveredUntilUs = Math.max(coveredUntilUs, reservation.getEndUs());
+            }
+        }
+        violations.accept(Rule.EXECUTION_WITHOUT_COMMITMENT.createViolation(
+                coveredUntilUs,
+                execution.site(),
+                task.id(),
+                "ran on " + execution.formatLocation() + " until " + execution.endUs() + " us with no commitment of "
+                        + demandName));
+    }
+
+    private static boolean hasNegativeAmount(Resources resources) {
+        return resources.acceleratorSlots() < 0 || resources.memoryMib() < 0 || resources.uplinkMbps() < 0;
+    }
+
+    /** Checks one site's ledger a line at a time, in log order. */
+    public static final class LedgerReplay {
+        private final String site;
+        private final SiteUsage usage;
+        private final Consumer<Violation> violations;
+        private final Map<String, LedgerLine> lastLineById = new HashMap<>();
+
+        public LedgerReplay(CitySite site, Consumer<Violation> violations) {
+            this.site = site.id();
+            this.usage = new SiteUsage(site);
+            this.violations = violations;
+        }
+
+        public void applyLine(LedgerLine line) {
+            Resources amount = Reservation.getResources(line);
+            if (!Reservation.hasValidMachine(line, usage) || hasNegativeAmount(amount)) {
+                reportViolation(Rule.INVALID_LEDGER_CHANGE, line, "has " + amount + " on machine " + line.machine());
+                return;
+            }
+            LedgerLine previous = lastLineById.put(line.id(), line);
+            if (!isValidTransition(previous, line)) {
+                reportViolation(
+                        Rule.INVALID_LEDGER_CHANGE,
+                        line,
+                        "follows " + (previous == null ? "no hold or commit" : previous.event()));
+            }
+            if (previous != null && previous.event() != CapacityChange.Kind.RELEASE) {
+                usage.release(previous.machine(), Reservation.getResources(previous));
+                if (line.event() == CapacityChange.Kind.RELEASE && !amount.equals(Reservation.getResources(previous))) {
+                    reportViolation(
+                            Rule.INVALID_LEDGER_CHANGE,
+                            line,
+                            "returns " + amount + " of " + Reservation.getResources(previous));
+                }
+            }
+            if (line.event() != CapacityChange.Kind.RELEASE) {
+                if (!usage.hasRoom(line.machine(), amount)) {
+                    reportViolation(
+                            Rule.OVERCOMMIT,
+                            line,
+                            "takes " + amount + " on machine " + line.machine() + ", which has "
+                                    + usage.getFreeResources(line.machine()) + " free");
+                }
+                usage.allocate(line.machine(), amount);
+            }
+        }
+
+        private static boolean isValidTransition(@Nullable LedgerLine previous, LedgerLine line) {
+            return switch (line.event()) {
+                case HOLD -> previous == null;
+                case COMMIT -> previous == null || previous.event() == CapacityChange.Kind.HOLD;
+                case RELEASE -> previous != null && previous.event() != CapacityChange.Kind.RELEASE;
+            };
+        }
+
+        private void reportViolation(Rule rule, LedgerLine line, String problem) {
+            violations.accept(rule.createViolation(
+                    line.timeUs(),
+                    site,
+                    line.task(),
+                    line.event() + " of reservation " + line.id() + " at log_index " + line.logIndex() + " "
+                            + problem));
+        }
+    }
+}

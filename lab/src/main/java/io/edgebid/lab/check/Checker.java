@@ -1,0 +1,27 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.lab.record.RunRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Runs the check of every promise. */
+public final class Checker {
+    private Checker() {}
+
+    public static List<Violation> findViolations(RunRecord record) {
+        return findViolations(new RunIndex(record));
+    }
+
+    /** Returns the violations in order of time. */
+    public static List<Violation> findViolations(RunIndex run) {
+        List<Violation> violations = new ArrayList<>();
+        new CapacityCheck(run, violations::add).checkRun();
+        new SingleOwnerCheck(run, violations::add).checkRun();
+        new DurabilityCheck(run, violations::add).checkRun();
+        new AnswerCheck(run, violations::add).checkRun();
+        new HoldExpiryCheck(run, violations::add).checkRun();
+        violations.sort(Comparator.comparingLong(Violation::timeUs));
+        return violations;
+    }
+}

@@ -1,0 +1,115 @@
+package io.edgebid.lab.check;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.json.Json;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.scenario.WorkloadEvent.Request;
+import io.edgebid.node.record.LedgerLine;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** P3: a placement is acknowledged only once the winner has recorded it, and is never lost afterwards. */
+record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
+    /** Capacity that became free later than this before the end may not have been negotiated yet. */
+    private static final long MAX_RETRY_US = 3_000_000;
+
+    void checkRun() {
+        run.getRecord().ledgers().forEach(this::checkLogOrder);
+        for (TaskTimeline task : run.getTasks()) {
+            for (HistoryLine request : task.requests()) {
+                if (request.answer().isPlaced() && !(request.event() instanceof Cancel)) {
+                    checkPlacement(task, request);
+                }
+            }
+        }
+        List<TaskTimeline> missingTasks =
+                run.getTasks().stream().filter(run::isMissingAtEnd).toList();
+        if (!missingTasks.isEmpty() && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
+            SpareCapacity spareCapacity = new SpareCapacity(run);
+            missingTasks.forEach(task -> checkMissingTask(task, spareCapacity));
+        }
+    }
+
+    /** Two changes at one index mean that a change was applied and then lost. */
+    private void checkLogOrder(String site, List<LedgerLine> lines) {
+        for (int index = 1; index < lines.size(); index++) {
+            LedgerLine line = lines.get(index);
+            long previousIndex = lines.get(index - 1).logIndex();
+            if (line.logIndex() <= previousIndex) {
+                violations.accept(Rule.LEDGER_DIVERGENCE.createViolation(
+                        line.timeUs(),
+                        site,
+                        line.task(),
+                        "log_index " + line.logIndex() + " follows log_index " + previousIndex));
+            }
+        }
+    }
+
+    private void checkPlacement(TaskTimeline task, HistoryLine request) {
+        Answer answer = request.answer();
+        String origin = ((Request) request.event()).site();
+        String host = requireNonNullElse(answer.host(), origin);
+        boolean started = requireNonNullElse(answer.started(), true);
+        long answeredUs = requireNonNull(answer.answeredUs());
+        Interval wait =
+                new Interval(request.scheduledUs(), answeredUs).extendBy(run.getClockErrorUs(), run.getClockErrorUs());
+
+        // An award is recorded on its hold, and only the confirm that starts the task makes that a commitment.
+        if (task.reservations().stream()
+                .noneMatch(reservation -> reservation.site().equals(host)
+                        && !reservation.isForwarding()
+                        && !(started && reservation.isHold())
+                        && wait.overlaps(new Interval(reservation.getStartUs(), reservation.getEndUs())))) {
+            violations.accept(Rule.PLACED_WITHOUT_RESERVATION.createViolation(
+                    answeredUs,
+                    host,
+                    task.id(),
+                    "answered placed before the host's ledger had a " + (started ? "commitment" : "hold")));
+        }
+        if (started
+                && task.executions().stream()
+                        .noneMatch(execution -> execution.site().equals(host)
+                                && wait.contains(execution.startUs())
+                                && matchesAnswer(execution, answer))) {
+            violations.accept(Rule.PLACED_WITHOUT_START.createViolation(
+                    answeredUs,
+                    host,
+                    task.id(),
+                    "no execution that started during the request matches the answer " + Json.toText(answer)));
+        }
+        if (!started && !run.isDisrupted(origin, host, wait)) {
+            violations.accept(Rule.NOT_STARTED_WITHOUT_FAULT.createViolation(
+                    answeredUs,
+                    host,
+                    task.id(),
+                    "answered started: false with no fault at or between the host and origin " + origin));
+        }
+    }
+
+    private static boolean matchesAnswer(Execution execution, Answer answer) {
+        return (answer.hostMachine() == null || answer.hostMachine() == execution.machine())
+                && (answer.fencingToken() == null || answer.fencingToken() == execution.fencingToken());
+    }
+
+    private void checkMissingTask(TaskTimeline task, SpareCapacity spareCapacity) {
+        long endUs = run.getEndUs();
+        Interval retryInterval = new Interval(endUs - MAX_RETRY_US, endUs);
+        // The task's own commitment is room too.
+        task.reservations().stream()
+                .filter(reservation -> !reservation.isForwarding() && reservation.isCommittedDuring(retryInterval))
+                .map(Reservation::site)
+                .findFirst()
+                .or(() -> Optional.ofNullable(task.findSubmit())
+                        .flatMap(submit -> spareCapacity.findSiteWithRoom(submit, retryInterval, _ -> true)))
+                .ifPresent(site -> violations.accept(Rule.TASK_LOST.createViolation(
+                        endUs,
+                        site,
+                        task.id(),
+                        "was acknowledged but is not running at the end, although this site has room")));
+    }
+}

@@ -1,0 +1,79 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.api.json.Json;
+import io.edgebid.node.record.ExecutionLine;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One uninterrupted run of a task on one machine.
+ *
+ * @param endUs the last time at which it is known to have worked
+ * @param stopUs the time of its stop line, or {@link Interval#NEVER}
+ */
+public record Execution(
+        String task,
+        String site,
+        int machine,
+        long fencingToken,
+        long startUs,
+        long endUs,
+        long stopUs,
+        @Nullable Reason stopReason) {
+    static final long MAX_STEP_INTERVAL_US = 200_000;
+
+    /** Passes on the executions of one process lifetime. */
+    static void parseLog(List<ExecutionLine> lines, Consumer<Execution> consumer) {
+        // A list, because a faulty worker may start a task twice.
+        Map<String, List<ExecutionLine>> startsByTask = new LinkedHashMap<>();
+        long lastStepUs = Long.MIN_VALUE;
+        for (ExecutionLine line : lines) {
+            switch (line.event()) {
+                case START ->
+                    startsByTask
+                            .computeIfAbsent(line.task(), _ -> new ArrayList<>(1))
+                            .add(line);
+                case STEP -> lastStepUs = line.timeUs();
+                case STOP -> {
+                    for (ExecutionLine start : startsByTask.getOrDefault(line.task(), List.of())) {
+                        consumer.accept(of(start, lastStepUs, line.timeUs(), line.reason()));
+                    }
+                    startsByTask.remove(line.task());
+                }
+            }
+        }
+        for (List<ExecutionLine> starts : startsByTask.values()) {
+            for (ExecutionLine start : starts) {
+                consumer.accept(of(start, lastStepUs, Interval.NEVER, null));
+            }
+        }
+    }
+
+    private static Execution of(ExecutionLine start, long lastStepUs, long stopUs, @Nullable Reason reason) {
+        if (start.task() == null || start.site() == null || start.machine() == null || start.fencingToken() == null) {
+            throw new InvalidInputException(
+                    "executions: a start needs task, site, machine and fencing_token, got " + Json.toText(start));
+        }
+        long lastWorkUs = Math.max(start.timeUs(), lastStepUs);
+        boolean endsAtStop = reason != Reason.LEASE_EXPIRED && stopUs - lastWorkUs <= MAX_STEP_INTERVAL_US;
+        return new Execution(
+                start.task(),
+                start.site(),
+                start.machine(),
+                start.fencingToken(),
+                start.timeUs(),
+                endsAtStop ? Math.max(stopUs, lastWorkUs) : lastWorkUs,
+                stopUs,
+                reason);
+    }
+
+    String formatLocation() {
+        return "machine " + machine + " of " + site + " with fencing token " + fencingToken;
+    }
+}

@@ -1,0 +1,97 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.node.record.LedgerLine;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** P5: an unconfirmed hold ends within 3 s, and no capacity stays reserved for nothing. */
+record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
+    private static final long MAX_HOLD_US = 3_000_000;
+
+    void checkRun() {
+        boolean isFaultInForce = run.getFaults().isAnyFaultInForce(run.getEndUs());
+        for (TaskTimeline task : run.getTasks()) {
+            for (Reservation reservation : task.reservations()) {
+                if (reservation.isHold()) {
+                    checkHold(reservation);
+                } else if (!isFaultInForce) {
+                    checkLeak(task, reservation);
+                }
+            }
+        }
+    }
+
+    private void checkHold(Reservation hold) {
+        long startUs = hold.getStartUs() + run.getClockErrorUs();
+        long endUs = Math.min(hold.getEndUs(), run.getEndUs());
+        if (endUs <= startUs + MAX_HOLD_US) {
+            return;
+        }
+        // A site with no quorum cannot commit an expiry, so the time counts again from when it has one.
+        List<Outage> outages = run.getFaults().listQuorumOutages(hold.site());
+        if (endUs > Outage.extendDeadline(startUs, MAX_HOLD_US, outages)) {
+            reportViolation(Rule.HOLD_OVERDUE, hold, "was still held after " + (endUs - hold.getStartUs()) + " us");
+            return;
+        }
+        LedgerLine endLine = hold.endLine();
+        run.getReservations(hold.site()).stream()
+                .filter(admission -> admission.getStartUs() > startUs + MAX_HOLD_US
+                        && (endLine == null || admission.line().logIndex() <= endLine.logIndex())
+                        && outages.stream()
+                                .noneMatch(outage -> outage.overlaps(new Interval(startUs, endUs))
+                                        && mayPredateOutage(admission, outage)))
+                .findFirst()
+                .ifPresent(admission -> reportViolation(
+                        Rule.ADMISSION_BEFORE_EXPIRY,
+                        hold,
+                        "was overdue when the site admitted log_index "
+                                + admission.line().logIndex()));
+    }
+
+    /**
+     * An entry that was appended just before the quorum was lost is applied after it returns, and no later entry can
+     * precede it. That is possible only for a task that was being placed when the outage began.
+     */
+    private boolean mayPredateOutage(Reservation admission, Outage outage) {
+        TaskTimeline task = run.getTask(admission.line().task());
+        Interval beforeOutage = new Interval(outage.scheduledUs() - AnswerCheck.ANSWER_TIMEOUT_US, outage.appliedUs());
+        return task.requests().stream().anyMatch(request -> beforeOutage.contains(request.scheduledUs()))
+                || task.findExecutionBefore(outage.appliedUs())
+                        .filter(execution -> execution.endUs() + Execution.MAX_STEP_INTERVAL_US < outage.scheduledUs()
+                                || execution.stopUs() < outage.appliedUs())
+                        .isPresent();
+    }
+
+    private void checkLeak(TaskTimeline task, Reservation commitment) {
+        Interval idleInterval = new Interval(run.getEndUs() - MAX_HOLD_US, run.getEndUs());
+        if (commitment.isCommittedDuring(idleInterval)
+                && task.executions().stream()
+                        .noneMatch(execution -> execution.endUs() >= idleInterval.startUs()
+                                && (commitment.isForwarding()
+                                        ? !execution.site().equals(commitment.site())
+                                        : commitment.isOnMachineOf(execution)))) {
+            reportViolation(Rule.CAPACITY_LEAK, commitment, "is still committed at the end, but no execution uses it");
+        } else if (commitment.isCommittedDuring(idleInterval)
+                && task.reservations().stream()
+                        .anyMatch(other -> other.site().equals(commitment.site())
+                                && other.line().logIndex() > commitment.line().logIndex()
+                                && Objects.equals(
+                                        other.line().machine(),
+                                        commitment.line().machine())
+                                && other.isCommittedDuring(idleInterval))) {
+            reportViolation(
+                    Rule.CAPACITY_LEAK,
+                    commitment,
+                    "is still committed at the end, beside a later one of the same task");
+        }
+    }
+
+    private void reportViolation(Rule rule, Reservation reservation, String problem) {
+        violations.accept(rule.createViolation(
+                reservation.getStartUs(),
+                reservation.site(),
+                reservation.line().task(),
+                "reservation " + reservation.line().id() + " " + problem));
+    }
+}

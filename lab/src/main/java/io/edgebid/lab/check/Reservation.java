@@ -1,0 +1,72 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Resources;
+import io.edgebid.lab.scenario.SiteUsage;
+import io.edgebid.node.record.LedgerLine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hold or a commitment, from the ledger line that creates it to the one that replaces or releases it.
+ *
+ * @param endLine null if the record has none
+ */
+public record Reservation(
+        String site, LedgerLine line, @Nullable LedgerLine endLine) {
+    /** Returns the reservations of one ledger in log order. */
+    static List<Reservation> parseLedger(String site, List<LedgerLine> lines) {
+        List<Reservation> reservations = new ArrayList<>();
+        Map<String, LedgerLine> nextLineById = new HashMap<>();
+        for (LedgerLine line : lines.reversed()) {
+            LedgerLine nextLine = nextLineById.put(line.id(), line);
+            if (line.event() != CapacityChange.Kind.RELEASE) {
+                reservations.add(new Reservation(site, line, nextLine));
+            }
+        }
+        return reservations.reversed();
+    }
+
+    static Resources getResources(LedgerLine line) {
+        return new Resources(line.acceleratorSlots(), line.memoryMib(), line.uplinkMbps());
+    }
+
+    static boolean hasValidMachine(LedgerLine line, SiteUsage usage) {
+        Integer machine = line.machine();
+        return machine == null
+                ? line.acceleratorSlots() == 0 && line.memoryMib() == 0
+                : machine >= 0 && machine < usage.getMachineCount();
+    }
+
+    public boolean isHold() {
+        return line.event() == CapacityChange.Kind.HOLD;
+    }
+
+    public long getStartUs() {
+        return line.timeUs();
+    }
+
+    long getEndUs() {
+        return endLine == null ? Interval.NEVER : endLine.timeUs();
+    }
+
+    boolean isCommittedDuring(Interval interval) {
+        return !isHold() && getStartUs() <= interval.startUs() && getEndUs() >= interval.endUs();
+    }
+
+    boolean isConfirmedHold() {
+        return isHold() && endLine != null && endLine.event() == CapacityChange.Kind.COMMIT;
+    }
+
+    boolean isForwarding() {
+        return line.machine() == null;
+    }
+
+    boolean isOnMachineOf(Execution execution) {
+        return site.equals(execution.site()) && Objects.equals(line.machine(), execution.machine());
+    }
+}

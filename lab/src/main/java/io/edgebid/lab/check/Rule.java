@@ -1,0 +1,37 @@
+package io.edgebid.lab.check;
+
+import org.jspecify.annotations.Nullable;
+
+/** The ways in which a record can break a promise. */
+public enum Rule {
+    OVERCOMMIT("P1"),
+    INVALID_LEDGER_CHANGE("P1"),
+    EXECUTION_WITHOUT_COMMITMENT("P1"),
+    OVERLAPPING_EXECUTIONS("P2"),
+    FENCING_TOKEN_ORDER("P2"),
+    RUN_AFTER_CANCELLATION("P2"),
+    RUN_AFTER_COMPLETION("P2"),
+    LEDGER_DIVERGENCE("P3"),
+    PLACED_WITHOUT_RESERVATION("P3"),
+    PLACED_WITHOUT_START("P3"),
+    NOT_STARTED_WITHOUT_FAULT("P3"),
+    TASK_LOST("P3"),
+    ANSWER_DEADLINE("P4"),
+    LATENCY_LIMIT("P4"),
+    OFFLOAD_TO_SAME_SITE("P4"),
+    REFUSED_SUBMISSION_RAN("P4"),
+    REFUSED_OFFLOAD_MOVED("P4"),
+    HOLD_OVERDUE("P5"),
+    ADMISSION_BEFORE_EXPIRY("P5"),
+    CAPACITY_LEAK("P5");
+
+    private final String promise;
+
+    Rule(String promise) {
+        this.promise = promise;
+    }
+
+    Violation createViolation(long timeUs, String site, @Nullable String task, String message) {
+        return new Violation(promise, this, timeUs, site, task, message);
+    }
+}

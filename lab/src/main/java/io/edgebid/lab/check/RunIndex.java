@@ -1,0 +1,111 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
+import io.edgebid.node.record.ExecutionLine;
+import io.edgebid.node.record.LedgerLine;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A run record arranged by task and by site. Tasks are keyed by id alone, which a scenario keeps unique. */
+public final class RunIndex {
+    private final RunRecord record;
+    private final long endUs;
+    private final Map<String, TaskTimeline> tasksById = new LinkedHashMap<>();
+    private final Map<String, List<Reservation>> reservationsBySite = new HashMap<>();
+    private final FaultTimeline faults;
+    private final RoundTrips roundTrips;
+
+    public RunIndex(RunRecord record) {
+        this.record = record;
+        endUs = record.computeEndUs();
+        faults = new FaultTimeline(record);
+        roundTrips = new RoundTrips(record.city(), record.history());
+        for (HistoryLine line : record.history()) {
+            if (line.event() instanceof TaskRequest request) {
+                getTask(request.task()).requests().add(line);
+            }
+        }
+        for (List<ExecutionLine> log : record.executionLogs()) {
+            Execution.parseLog(
+                    log, execution -> getTask(execution.task()).executions().add(execution));
+        }
+        record.city().sites().forEach(site -> reservationsBySite.put(site.id(), List.of()));
+        record.ledgers().forEach(this::indexLedger);
+        for (TaskTimeline task : tasksById.values()) {
+            task.requests().sort(Comparator.comparingLong(HistoryLine::scheduledUs));
+            task.executions()
+                    .sort(Comparator.comparingLong(Execution::startUs).thenComparingLong(Execution::fencingToken));
+            task.reservations().sort(Comparator.comparingLong(Reservation::getStartUs));
+        }
+    }
+
+    private void indexLedger(String site, List<LedgerLine> lines) {
+        List<Reservation> reservations = Reservation.parseLedger(site, lines);
+        if (reservationsBySite.put(site, reservations) == null) {
+            throw new InvalidInputException("the record has a ledger of site " + site + ", which is not in its city");
+        }
+        reservations.forEach(
+                reservation -> getTask(reservation.line().task()).reservations().add(reservation));
+    }
+
+    public RunRecord getRecord() {
+        return record;
+    }
+
+    public long getEndUs() {
+        return endUs;
+    }
+
+    public long getClockErrorUs() {
+        return record.metadata().clockErrorUs();
+    }
+
+    public FaultTimeline getFaults() {
+        return faults;
+    }
+
+    public RoundTrips getRoundTrips() {
+        return roundTrips;
+    }
+
+    public Collection<TaskTimeline> getTasks() {
+        return tasksById.values();
+    }
+
+    public TaskTimeline getTask(String id) {
+        return tasksById.computeIfAbsent(
+                id, _ -> new TaskTimeline(id, new ArrayList<>(2), new ArrayList<>(2), new ArrayList<>(2)));
+    }
+
+    /** Returns the reservations of {@code site} in log order. */
+    List<Reservation> getReservations(String site) {
+        return reservationsBySite.getOrDefault(site, List.of());
+    }
+
+    public boolean isRunningAtEnd(Execution execution) {
+        // Nodes are stopped at any point between two steps, and the last step may itself be late.
+        return execution.startUs() <= endUs + getClockErrorUs()
+                && execution.endUs() + getClockErrorUs() >= endUs - 2 * Execution.MAX_STEP_INTERVAL_US;
+    }
+
+    public boolean isMissingAtEnd(TaskTimeline task) {
+        return task.executions().stream().noneMatch(this::isRunningAtEnd) && task.isExpectedToRun();
+    }
+
+    /** Returns whether a fault at or between two sites can have had an effect during {@code interval}. */
+    boolean isDisrupted(String origin, String host, Interval interval) {
+        Interval causes = interval.extendBy(FaultTimeline.MAX_LEASE_US, getClockErrorUs());
+        return faults.hasMachineOutage(origin, causes)
+                || faults.hasMachineOutage(host, causes)
+                || faults.listDisconnections(origin, host).stream().anyMatch(outage -> outage.overlaps(causes))
+                || roundTrips.hasChanged(origin, host, causes);
+    }
+}

@@ -1,0 +1,131 @@
+package io.edgebid.lab.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** P2: a task runs on one machine at a time, under increasing fencing tokens, and not after it has ended. */
+record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
+    /** Enough connected time for an election and a retransmission. */
+    private static final long MAX_DELIVERY_US = 3_000_000;
+    /** An origin revokes a site lease only after this much silence. */
+    private static final long MIN_REVOCATION_US = 3_000_000;
+
+    void checkRun() {
+        for (TaskTimeline task : run.getTasks()) {
+            if (task.executions().size() > 1) {
+                checkOverlaps(task);
+                checkFencingTokens(task);
+                checkCompletion(task);
+            }
+            for (HistoryLine request : task.requests()) {
+                if (request.event() instanceof Cancel
+                        && request.answer().isDefinite()
+                        && !request.answer().isRefused()) {
+                    checkCancellation(task, requireNonNull(request.answer().answeredUs()));
+                }
+            }
+        }
+    }
+
+    private void checkOverlaps(TaskTimeline task) {
+        Execution lastToEnd = task.executions().getFirst();
+        for (Execution execution :
+                task.executions().subList(1, task.executions().size())) {
+            if (execution.startUs() + run.getClockErrorUs() < lastToEnd.endUs()) {
+                reportViolation(
+                        Rule.OVERLAPPING_EXECUTIONS,
+                        execution,
+                        "while it ran on " + lastToEnd.formatLocation() + " until " + lastToEnd.endUs() + " us");
+            }
+            if (execution.endUs() > lastToEnd.endUs()) {
+                lastToEnd = execution;
+            }
+        }
+    }
+
+    private void checkFencingTokens(TaskTimeline task) {
+        List<Execution> byToken = new ArrayList<>(task.executions());
+        byToken.sort(Comparator.comparingLong(Execution::fencingToken));
+        for (int index = 1; index < byToken.size(); index++) {
+            Execution lower = byToken.get(index - 1);
+            Execution higher = byToken.get(index);
+            if (lower.fencingToken() == higher.fencingToken()
+                    || higher.startUs() + run.getClockErrorUs() < lower.startUs()) {
+                reportViolation(
+                        Rule.FENCING_TOKEN_ORDER,
+                        lower,
+                        "and, from " + higher.startUs() + " us, on " + higher.formatLocation());
+            }
+        }
+    }
+
+    private void checkCancellation(TaskTimeline task, long answeredUs) {
+        for (Execution execution : task.executions()) {
+            if (execution.endUs() > answeredUs + run.getClockErrorUs()) {
+                reportViolation(
+                        Rule.RUN_AFTER_CANCELLATION,
+                        execution,
+                        "until " + execution.endUs() + " us, but its cancel was answered at " + answeredUs + " us");
+            }
+        }
+    }
+
+    private void checkCompletion(TaskTimeline task) {
+        for (int index = 1; index < task.executions().size(); index++) {
+            Execution previous = task.executions().get(index - 1);
+            Execution next = task.executions().get(index);
+            if (previous.stopReason() == Reason.COMPLETED
+                    && !isCompletionUndeliverable(task, previous, next.startUs())) {
+                reportViolation(
+                        Rule.RUN_AFTER_COMPLETION,
+                        next,
+                        "after it completed on " + previous.formatLocation() + " at " + previous.stopUs() + " us");
+            }
+        }
+    }
+
+    /**
+     * Nobody can tell a completed task from a lost one until the worker's report is committed at its site and reaches
+     * the origin. A rerun is unavoidable if outages blocked that path and never left it open for long enough.
+     */
+    private boolean isCompletionUndeliverable(TaskTimeline task, Execution completed, long rerunUs) {
+        long releaseUs = task.reservations().stream()
+                .filter(reservation -> reservation.isOnMachineOf(completed) && !reservation.isHold())
+                .mapToLong(reservation -> reservation.getEndUs() + run.getClockErrorUs())
+                .filter(endUs -> endUs >= completed.endUs())
+                .reduce(rerunUs, Math::min);
+        FaultTimeline faults = run.getFaults();
+        List<Outage> outages = new ArrayList<>(faults.listMachineOutages(completed.site(), completed.machine()));
+        outages.addAll(faults.listQuorumOutages(completed.site()));
+        outages.removeIf(outage -> !outage.overlaps(new Interval(completed.endUs(), releaseUs)));
+
+        Submit submit = task.findSubmit();
+        if (submit != null && !submit.site().equals(completed.site())) {
+            // A revocation may already be committed while the host still runs under its last grant.
+            Interval revocationCauses =
+                    new Interval(completed.endUs() - FaultTimeline.MAX_LEASE_US, rerunUs - MIN_REVOCATION_US);
+            List<Outage> disconnections = faults.listDisconnections(submit.site(), completed.site());
+            if (disconnections.stream().anyMatch(outage -> outage.overlaps(revocationCauses))) {
+                outages.addAll(disconnections);
+            }
+        }
+        outages.sort(Comparator.comparingLong(Outage::scheduledUs));
+        return !outages.isEmpty() && rerunUs <= Outage.extendDeadline(completed.endUs(), MAX_DELIVERY_US, outages);
+    }
+
+    private void reportViolation(Rule rule, Execution execution, String problem) {
+        violations.accept(rule.createViolation(
+                execution.startUs(),
+                execution.site(),
+                execution.task(),
+                "ran on " + execution.formatLocation() + " " + problem));
+    }
+}

@@ -1,0 +1,142 @@
+package io.edgebid.lab.check;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.api.json.Json;
+import io.edgebid.core.model.Site;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.MachineSelector;
+import io.edgebid.lab.scenario.WorkloadEvent.Heal;
+import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
+import io.edgebid.lab.scenario.WorkloadEvent.Kill;
+import io.edgebid.lab.scenario.WorkloadEvent.MachineFault;
+import io.edgebid.lab.scenario.WorkloadEvent.Pause;
+import io.edgebid.lab.scenario.WorkloadEvent.Restart;
+import io.edgebid.lab.scenario.WorkloadEvent.Resume;
+import io.edgebid.node.record.LedgerLine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/** When each machine of one site was down or cut off, and when that left the site without a quorum. */
+final class SiteOutages {
+    /** The record does not say when a restarted process is up, so it counts as down for at most this long. */
+    private static final long MAX_STARTUP_US = 5_000_000;
+    /** Entries that were committed just before a fault may be applied this much later. */
+    private static final long MAX_APPLY_DELAY_US = 500_000;
+
+    private final int machineCount;
+    private final List<MachineOutage> machineOutages = new ArrayList<>();
+    private final List<Outage> quorumOutages = new ArrayList<>();
+
+    record MachineOutage(int machine, boolean isVoter, boolean isCrash, Outage outage) {
+        long getRejoinUs() {
+            return Math.min(Interval.NEVER, outage.endUs() + (isCrash ? MAX_STARTUP_US : 0));
+        }
+    }
+
+    /** {@code faults} are those of the whole city, in order of application. */
+    SiteOutages(CitySite site, List<HistoryLine> faults, List<LedgerLine> ledger) {
+        machineCount = site.machines().stream().mapToInt(MachineGroup::count).sum();
+        for (int index = 0; index < faults.size(); index++) {
+            HistoryLine line = faults.get(index);
+            if (line.event() instanceof MachineFault fault
+                    && fault.site().equals(site.id())
+                    && !(fault instanceof Resume || fault instanceof Restart)) {
+                for (int machine : listMachines(line, fault)) {
+                    Outage outage = Outage.of(faults, index, later -> isRepair(later, fault, machine));
+                    machineOutages.add(
+                            new MachineOutage(machine, isVoter(line, fault, machine), fault instanceof Kill, outage));
+                }
+            }
+        }
+        findQuorumOutages(ledger);
+    }
+
+    List<MachineOutage> getMachineOutages() {
+        return machineOutages;
+    }
+
+    List<Outage> getQuorumOutages() {
+        return quorumOutages;
+    }
+
+    private List<Integer> listMachines(HistoryLine line, MachineFault fault) {
+        List<Integer> machines = line.appliedFault().machines();
+        if (machines == null) {
+            throw new InvalidInputException("history: machines is missing in " + Json.toText(fault));
+        }
+        return machines;
+    }
+
+    /** A process is represented by its lowest machine, and the voters of a whole site by the initial ones. */
+    private boolean isVoter(HistoryLine line, MachineFault fault, int machine) {
+        if (fault.machine().equals(MachineSelector.Role.ALL)) {
+            return machine < Site.VOTER_COUNT;
+        }
+        return requireNonNullElse(line.appliedFault().wasVoter(), false)
+                && machine == Collections.min(listMachines(line, fault));
+    }
+
+    private boolean isRepair(HistoryLine line, MachineFault fault, int machine) {
+        if (fault instanceof Isolate) {
+            return line.event() instanceof Heal;
+        }
+        return line.event() instanceof MachineFault repair
+                && (repair instanceof Restart || (repair instanceof Resume && fault instanceof Pause))
+                && repair.site().equals(fault.site())
+                && listMachines(line, repair).contains(machine);
+    }
+
+    private void findQuorumOutages(List<LedgerLine> ledger) {
+        List<MachineOutage> voterOutages =
+                machineOutages.stream().filter(MachineOutage::isVoter).toList();
+        long[] boundariesUs = voterOutages.stream()
+                .flatMapToLong(voter -> LongStream.of(voter.outage().scheduledUs(), voter.getRejoinUs()))
+                .distinct()
+                .sorted()
+                .toArray();
+        int toleratedCount = (Math.min(machineCount, Site.VOTER_COUNT) - 1) / 2;
+        // A crashed voter votes again only once a quorum admits it, or once all voters are back.
+        Set<Integer> crashedVoters = new HashSet<>();
+        for (int index = 0; index + 1 < boundariesUs.length; index++) {
+            long startUs = boundariesUs[index];
+            long appliedUs = startUs;
+            Set<Integer> missingVoters = new HashSet<>();
+            for (MachineOutage voter : voterOutages) {
+                if (voter.outage().scheduledUs() <= startUs && startUs < voter.getRejoinUs()) {
+                    appliedUs = Math.max(appliedUs, voter.outage().appliedUs());
+                    missingVoters.add(voter.machine());
+                    if (voter.isCrash()) {
+                        crashedVoters.add(voter.machine());
+                    }
+                }
+            }
+            if (!missingVoters.isEmpty()) {
+                missingVoters.addAll(crashedVoters);
+            }
+            if (missingVoters.size() > toleratedCount) {
+                // A commit proves a quorum: a dead voter was replaced, or a restarted one has rejoined.
+                long endUs =
+                        Math.min(boundariesUs[index + 1], findFirstChangeUs(ledger, appliedUs + MAX_APPLY_DELAY_US));
+                quorumOutages.add(new Outage(startUs, appliedUs, endUs));
+            } else {
+                crashedVoters.clear();
+            }
+        }
+    }
+
+    private static long findFirstChangeUs(List<LedgerLine> ledger, long afterUs) {
+        return ledger.stream()
+                .mapToLong(LedgerLine::timeUs)
+                .filter(timeUs -> timeUs > afterUs)
+                .findFirst()
+                .orElse(Interval.NEVER);
+    }
+}

@@ -1,0 +1,98 @@
+package io.edgebid.lab.report;
+
+import io.edgebid.lab.check.Violation;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The content of {@code report.json}; docs/run-record.md defines each key.
+ *
+ * @param waitOverTwoRoundTripsMs the wait of a remote placement, less two mean round trips to the winner
+ * @param requestsByRoundCount how many answers took each number of rounds
+ */
+public record Report(
+        int requestCount,
+        int placedCount,
+        int refusedCount,
+        int unknownCount,
+        double placedShare,
+        Percentiles waitMs,
+        Percentiles waitOverTwoRoundTripsMs,
+        Percentiles interruptionMs,
+        Percentiles cityRttMs,
+        double messagesPerRequest,
+        double backgroundMessagesPerSitePerSecond,
+        double busiestSiteBackgroundMessagesPerSecond,
+        double holdsPerPlacement,
+        double holdsPerRemotePlacement,
+        Map<String, Long> refusalsByReason,
+        Map<Integer, Long> requestsByRoundCount,
+        PlacementQuality quality,
+        Recovery recovery,
+        InherentLimits inherentLimits,
+        int processCount,
+        long clockErrorUs,
+        List<Violation> violations) {
+    private static final int MAX_LISTED_VIOLATIONS = 10;
+
+    /** Returns the main figures for a terminal, with no final line terminator. */
+    public String formatSummary() {
+        Map<String, String> rows = new LinkedHashMap<>();
+        rows.put(
+                "Requests",
+                requestCount + " on " + processCount + " processes: " + placedCount + " placed, " + refusedCount
+                        + " refused, " + unknownCount + " unknown");
+        rows.put(
+                "Placed share",
+                String.format(
+                        Locale.ROOT,
+                        "%.1f%% (%d counted, central reference %d, LP bound %s)",
+                        100 * placedShare,
+                        quality.countedCount(),
+                        quality.centralReference(),
+                        Objects.toString(quality.lpBound(), "not computed")));
+        if (refusedCount > 0) {
+            rows.put("Refusals", refusalsByReason + ", " + quality.avoidableRefusalCount() + " avoidable");
+        }
+        rows.put("Wait", waitMs.formatMilliseconds());
+        rows.put("Wait - 2 RTT", waitOverTwoRoundTripsMs.formatMilliseconds());
+        rows.put("Interruption", interruptionMs.formatMilliseconds());
+        rows.put(
+                "Cost",
+                String.format(
+                        Locale.ROOT,
+                        "%.2f messages per request, %.2f holds per placement, %.1f background messages/s per site",
+                        messagesPerRequest,
+                        holdsPerPlacement,
+                        backgroundMessagesPerSitePerSecond));
+        if (inherentLimits.stoppedByFaultCount()
+                        + recovery.stoppedWithoutFaultCount()
+                        + inherentLimits.notRunningAtEndCount()
+                > 0) {
+            rows.put("Machine loss", recovery.machineLossMs().formatMilliseconds());
+            rows.put("Host site loss", recovery.hostSiteLossMs().formatMilliseconds());
+            rows.put(
+                    "Stopped tasks",
+                    inherentLimits.stoppedByFaultCount() + " by faults (" + recovery.stoppedByOriginLossCount()
+                            + " by origin loss), " + recovery.stoppedWithoutFaultCount() + " without a fault, "
+                            + inherentLimits.notRunningAtEndCount() + " not running at the end");
+        }
+        rows.put(
+                "Violations",
+                violations.isEmpty()
+                        ? "none"
+                        : violations.size() + " "
+                                + Reporter.countValues(violations.stream()
+                                        .map(violation ->
+                                                violation.rule().name().toLowerCase(Locale.ROOT))));
+        return Stream.concat(
+                        rows.entrySet().stream().map(row -> "%-15s %s".formatted(row.getKey(), row.getValue())),
+                        violations.stream().limit(MAX_LISTED_VIOLATIONS).map(violation -> "  " + violation))
+                .collect(Collectors.joining(System.lineSeparator()));
+    }
+}
