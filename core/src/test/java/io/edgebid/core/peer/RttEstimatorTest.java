@@ -1,0 +1,69 @@
+package io.edgebid.core.peer;
+
+import static io.edgebid.core.model.Timing.fromMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RttEstimatorTest {
+    private final RttEstimator estimator = new RttEstimator();
+    private long nowNanos;
+
+    @Test
+    void upperBoundIsAlmostNeverBelowTheMeanOfAJitteryLink() {
+        Random random = new Random(1);
+        int underestimateCount = 0;
+        for (int trial = 0; trial < 10_000; trial++) {
+            RttEstimator link = new RttEstimator();
+            for (int index = 0; index < RttEstimator.WINDOW_SIZE; index++) {
+                link.addSample(index, fromMillis(20 + 10 * random.nextDouble()), true);
+            }
+            underestimateCount += link.getUpperBoundNanos() < fromMillis(25) ? 1 : 0;
+        }
+        assertThat(underestimateCount).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void queueingDelayDoesNotRaiseTheEstimate() {
+        addProbes(16, 10);
+        addProbes(15, 80);
+        addProbes(1, 10);
+        addProbes(15, 80);
+
+        assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(10));
+    }
+
+    @Test
+    void followsALinkThatChanges() {
+        addProbes(16, 10);
+        addProbes(16, 80);
+        assertThat(estimator.getMedianMillis()).isEqualTo(80);
+
+        addProbes(1, 10);
+        assertThat(estimator.isSettled()).isFalse();
+        addProbes(15, 10);
+        assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(10));
+    }
+
+    @Test
+    void verificationNeedsAGoodSampleFromAfterTheRequest() {
+        addProbes(16, 10);
+        long requestNanos = nowNanos + 1;
+        assertThat(estimator.isVerifiedWithin(fromMillis(20), requestNanos)).isFalse();
+
+        addProbes(1, 21);
+        assertThat(estimator.isVerifiedWithin(fromMillis(20), requestNanos)).isFalse();
+
+        addProbes(1, 19);
+        addProbes(1, 50);
+        assertThat(estimator.isVerifiedWithin(fromMillis(20), requestNanos)).isTrue();
+    }
+
+    private void addProbes(int count, double rttMs) {
+        for (int index = 0; index < count; index++) {
+            nowNanos += fromMillis(100);
+            estimator.addSample(nowNanos, fromMillis(rttMs), true);
+        }
+    }
+}
