@@ -20,7 +20,13 @@ public final class Main {
     /** In the order of the help text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             // One class per line.
-            CheckCommand.class, ScenarioCommand.class, CommandLine.HelpCommand.class);
+            DemoCommand.class,
+            ClusterCommand.class,
+            BenchCommand.class,
+            AssembleCommand.class,
+            CheckCommand.class,
+            ScenarioCommand.class,
+            CommandLine.HelpCommand.class);
 
     private static final String FOOTER = """
 

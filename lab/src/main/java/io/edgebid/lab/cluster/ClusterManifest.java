@@ -2,12 +2,17 @@ package io.edgebid.lab.cluster;
 
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The content of {@code cluster.json}: how to reach a city's nodes and how to restart them. */
@@ -37,6 +42,18 @@ public record ClusterManifest(String token, List<Node> nodes) {
 
     void write(Path directory) throws IOException {
         SecretFiles.writeSecret(directory.resolve(FILE_NAME), Json.toPrettyText(this));
+    }
+
+    /** Returns the least {@code --processes-per-site} that gives these nodes. */
+    public int countProcessesPerSite() {
+        return nodes.stream().mapToInt(node -> node.toNodeId().index() + 1).reduce(Site.VOTER_COUNT, Math::max);
+    }
+
+    /** Returns a client for each node that never fails over to another. */
+    public Map<NodeId, SiteClient> createNodeClients(ClientTransport transport) {
+        Map<NodeId, SiteClient> clients = new LinkedHashMap<>();
+        nodes.forEach(node -> clients.put(node.toNodeId(), new SiteClient(transport, List.of(node.apiUrl()), token)));
+        return clients;
     }
 
     public List<String> listSites() {

@@ -1,0 +1,114 @@
+package io.edgebid.cli;
+
+import io.edgebid.lab.cluster.ClusterDirectory;
+import io.edgebid.lab.cluster.ClusterManifest;
+import io.edgebid.lab.cluster.HostLayout;
+import io.edgebid.lab.cluster.NodeProcesses;
+import io.edgebid.lab.scenario.City;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "cluster", description = "Starts or stops a city of real nodes with emulated links.", footer = """
+
+                Examples:
+                  edgebid cluster up --city city.json --dir runs/city
+                  edgebid cluster down --dir runs/city
+                  edgebid cluster init --city city.json --dir runs/city --hosts edge-a,edge-b,edge-c
+                  edgebid cluster start --dir runs/city/hosts/edge-a\
+                """)
+final class ClusterCommand {
+    @Spec
+    CommandSpec spec;
+
+    @Command(
+            name = "up",
+            description =
+                    "Starts a whole city on this host and waits until it is ready. A stopped city keeps its data.")
+    void startCity(
+            @Option(names = "--city", required = true, paramLabel = "FILE", description = "The city.json.")
+                    Path cityFile,
+            @Option(
+                            names = "--dir",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "Holds configurations, data and logs.")
+                    Path directory,
+            @Mixin CityOptions cityOptions,
+            @Mixin LaunchOptions launchOptions)
+            throws IOException, InterruptedException {
+        launchOptions.createLauncher().startDetachedCity(cityOptions.createSpec(City.read(cityFile)), directory);
+        printResult(
+                "The city is ready; its addresses and token are in " + directory.resolve(ClusterManifest.FILE_NAME));
+    }
+
+    @Command(name = "down", description = "Stops the nodes of a directory, keeping their data.")
+    void stopNodes(
+            @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+                    Path directory)
+            throws IOException, InterruptedException {
+        printResult("Stopped " + NodeProcesses.stopNodes(ClusterDirectory.open(directory)) + " nodes");
+    }
+
+    @Command(
+            name = "init",
+            description = "Generates one directory per host, with each site's voters on different hosts.")
+    void generateHosts(
+            @Option(names = "--city", required = true, paramLabel = "FILE", description = "The city.json.")
+                    Path cityFile,
+            @Option(names = "--dir", required = true, paramLabel = "DIR", description = "A new directory.")
+                    Path directory,
+            @Option(
+                            names = "--hosts",
+                            required = true,
+                            split = ",",
+                            paramLabel = "HOST",
+                            description = "At least three names or IPv4 addresses.")
+                    List<String> hosts,
+            @Option(
+                            names = "--listen",
+                            paramLabel = "ADDRESS",
+                            description = "Where nodes listen, such as 0.0.0.0. Default: their host's name.")
+                    @Nullable
+                    String listenHost,
+            @Option(
+                            names = "--first-port",
+                            defaultValue = "10000",
+                            paramLabel = "PORT",
+                            description = "Default: ${DEFAULT-VALUE}.")
+                    int firstPort,
+            @Option(
+                            names = "--last-port",
+                            defaultValue = "16000",
+                            paramLabel = "PORT",
+                            description = "Default: ${DEFAULT-VALUE}.")
+                    int lastPort,
+            @Mixin CityOptions cityOptions)
+            throws IOException {
+        new HostLayout(hosts, listenHost, firstPort, lastPort)
+                .writeDirectories(cityOptions.createSpec(City.read(cityFile)), directory);
+        printResult("Copy " + directory.resolve("hosts", "HOST")
+                + " to each host, and there run 'edgebid cluster start --dir COPY'");
+    }
+
+    @Command(
+            name = "start",
+            description = "Starts the nodes of a directory that are not running, and waits until they answer.")
+    void startNodes(
+            @Option(names = "--dir", required = true, paramLabel = "DIR", description = "This host's directory.")
+                    Path directory,
+            @Mixin LaunchOptions launchOptions)
+            throws IOException, InterruptedException {
+        launchOptions.createLauncher().startStoppedNodes(directory);
+    }
+
+    private void printResult(String message) {
+        spec.commandLine().getOut().println(message);
+    }
+}

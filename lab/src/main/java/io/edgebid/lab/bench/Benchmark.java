@@ -1,0 +1,82 @@
+package io.edgebid.lab.bench;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.cluster.Cluster;
+import io.edgebid.lab.cluster.ClusterLauncher;
+import io.edgebid.lab.cluster.ClusterManifest;
+import io.edgebid.lab.cluster.ClusterSpec;
+import io.edgebid.lab.cluster.FileTrees;
+import io.edgebid.lab.cluster.ReadinessMonitor;
+import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** One run of a scenario on real nodes, recorded in {@code output}. */
+public record Benchmark(Scenario scenario, Path output, Consumer<String> progress) {
+    /** Starts the city on this host, replays the scenario and stops the city. A node that exits fails the run. */
+    public RunRecord runOnNewCluster(ClusterLauncher launcher, ClusterSpec spec)
+            throws IOException, InterruptedException {
+        try (Cluster cluster = startCluster(launcher, spec)) {
+            DriverRun run = replayScenario(cluster);
+            progress.accept("stopping the nodes");
+            cluster.stopNodes();
+            RunRecord record = assembleRecord(run, cluster);
+            FileTrees.deleteTree(cluster.getDirectory().getRecordDirectory());
+            return record;
+        }
+    }
+
+    public Cluster startCluster(ClusterLauncher launcher, ClusterSpec spec) throws IOException, InterruptedException {
+        OutputDirectory.prepare(output);
+        return launcher.startCity(spec, output.resolve(OutputDirectory.CLUSTER_DIRECTORY));
+    }
+
+    public DriverRun replayScenario(Cluster cluster) {
+        ClusterManifest manifest = ClusterManifest.read(cluster.getDirectory().root());
+        DriverRun run = LoadDriver.replayScenario(scenario, manifest, cluster, progress);
+        run.write(output);
+        cluster.checkNodesAlive();
+        return run;
+    }
+
+    public RunRecord assembleRecord(DriverRun run, Cluster cluster) throws IOException {
+        return RecordAssembler.assembleRecord(
+                run, List.of(cluster.getDirectory().getRecordDirectory()), null, output);
+    }
+
+    /** Replays the scenario on a city that the operator started, and writes the input of {@link RecordAssembler}. */
+    public void runOnExistingCluster(ClusterManifest manifest) throws IOException, InterruptedException {
+        RemoteCluster.checkScenario(scenario);
+        List<NodeId> expectedNodes =
+                ClusterSpec.listNodes(scenario.city().toDirectory(manifest.countProcessesPerSite()));
+        if (!expectedNodes.equals(
+                manifest.nodes().stream().map(ClusterManifest.Node::toNodeId).toList())) {
+            throw new IllegalArgumentException(
+                    "the nodes in " + ClusterManifest.FILE_NAME + " are not those of the scenario's city");
+        }
+        OutputDirectory.prepare(output);
+        ReadinessMonitor.waitUntilReady(manifest, ReadinessMonitor.Condition.READY, () -> {}, progress);
+        try (RemoteCluster cluster = new RemoteCluster(manifest)) {
+            List<HostClock> clocks =
+                    cluster.listHosts().stream().map(cluster::measureClock).toList();
+            DriverRun run = LoadDriver.replayScenario(scenario, manifest, cluster, progress);
+            run.withHosts(clocks.stream()
+                            .map(clock -> includeDrift(clock, cluster))
+                            .toList())
+                    .write(output);
+        }
+    }
+
+    private HostClock includeDrift(HostClock initial, RemoteCluster cluster) {
+        try {
+            return initial.extendTo(cluster.measureClock(initial.host()));
+        } catch (CompletionException e) {
+            progress.accept("clock_error_us excludes the drift of " + initial.host() + ": " + e.getMessage());
+            return initial;
+        }
+    }
+}

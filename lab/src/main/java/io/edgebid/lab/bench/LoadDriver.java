@@ -1,0 +1,249 @@
+package io.edgebid.lab.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.edgebid.api.ApiException;
+import io.edgebid.api.NodeHealth;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteClient;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.cluster.ClusterManifest;
+import io.edgebid.lab.cluster.FaultControl;
+import io.edgebid.lab.replay.ReplayTarget;
+import io.edgebid.lab.replay.ScenarioReplay;
+import io.edgebid.lab.replay.SiteReply;
+import io.edgebid.lab.replay.SiteRequest;
+import io.edgebid.lab.report.Percentiles;
+import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.node.emulation.LinkFaults;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Replays a scenario on real time through the client library. Faults run on their own threads. */
+final class LoadDriver implements ReplayTarget {
+    private static final int MAX_TRANSPORT_THREAD_COUNT = 4;
+    private static final long HEALTH_TIMEOUT_MS = 500;
+
+    private final Scenario scenario;
+    private final ClusterManifest manifest;
+    private final FaultControl faultControl;
+    private final Consumer<String> progress;
+    private final ScheduledExecutorService replayExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("replay").daemon().factory());
+    private final ExecutorService faultExecutor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("fault").daemon().factory());
+    private final Map<String, SiteClient> siteClients = new HashMap<>();
+    private final Map<NodeId, SiteClient> nodeClients;
+    private final Set<NodeId> stoppedNodes = new HashSet<>();
+    private final List<Long> sendLagsUs = new ArrayList<>();
+    private final CompletableFuture<DriverRun> result = new CompletableFuture<>();
+    private long initialGcTimeMs;
+
+    private LoadDriver(
+            Scenario scenario,
+            ClusterManifest manifest,
+            FaultControl faultControl,
+            Consumer<String> progress,
+            ClientTransport transport) {
+        this.scenario = scenario;
+        this.manifest = manifest;
+        this.faultControl = faultControl;
+        this.progress = progress;
+        this.nodeClients = manifest.createNodeClients(transport);
+        for (String site : manifest.listSites()) {
+            siteClients.put(site, new SiteClient(transport, manifest.listApiUrls(site), manifest.token()));
+        }
+    }
+
+    /** Replays {@code scenario} on the ready cluster that {@code manifest} describes. */
+    static DriverRun replayScenario(
+            Scenario scenario, ClusterManifest manifest, FaultControl faultControl, Consumer<String> progress) {
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_TRANSPORT_THREAD_COUNT);
+        try (ClientTransport transport = new ClientTransport(threadCount)) {
+            LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, transport);
+            try {
+                driver.scheduleAt(driver.getTimeUs(), driver::startReplay);
+                return driver.result.join();
+            } finally {
+                driver.replayExecutor.shutdownNow();
+                driver.faultExecutor.shutdownNow();
+            }
+        }
+    }
+
+    private void startReplay() {
+        progress.accept("preloading " + scenario.preload().size() + " tasks");
+        int processesPerSite = manifest.countProcessesPerSite();
+        new ScenarioReplay(scenario, scenario.city().toDirectory(processesPerSite), this).start(history -> {
+            var summary = new DriverRun.Summary(processesPerSite, getTimeUs(), measureOverhead(), List.of());
+            progress.accept(summary.overhead().formatSummary());
+            result.complete(new DriverRun(scenario.city(), history, summary));
+        });
+    }
+
+    @Override
+    public long getTimeUs() {
+        return HostClock.readLocalTimeUs();
+    }
+
+    @Override
+    public void scheduleAt(long timeUs, Runnable task) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        };
+        var _ = replayExecutor.schedule(guardedTask, timeUs - getTimeUs(), TimeUnit.MICROSECONDS);
+    }
+
+    @Override
+    public void sendRequest(String site, SiteRequest request, String idempotencyKey, Consumer<SiteReply> onReply) {
+        SiteClient client = requireNonNull(siteClients.get(site));
+        CompletableFuture<SiteReply> reply = switch (request) {
+            case SiteRequest.Submit submit ->
+                client.submitTask(submit.submission(), idempotencyKey).thenApply(SiteReply.Placement::new);
+            case SiteRequest.Offload offload ->
+                client.offloadTask(offload.taskId(), idempotencyKey).thenApply(SiteReply.Placement::new);
+            case SiteRequest.Shed shed ->
+                client.shedTasks(shed.taskCount(), idempotencyKey).thenApply(SiteReply.Shed::new);
+            case SiteRequest.Cancel cancel ->
+                client.cancelTask(cancel.taskId(), idempotencyKey).thenApply(SiteReply.Cancellation::new);
+        };
+        deliverResult(reply.exceptionally(LoadDriver::toFailureReply), onReply);
+    }
+
+    private static SiteReply toFailureReply(Throwable failure) {
+        if (failure.getCause() instanceof ApiException cause) {
+            return new SiteReply.Failure(cause.getProblem());
+        }
+        throw new CompletionException(failure);
+    }
+
+    /** Asks each running node about itself, since a query of the leader would block while the site has none. */
+    @Override
+    public void findRoles(String site, Consumer<Roles> onRoles) {
+        Map<Integer, NodeHealth> healthByNode = new ConcurrentHashMap<>();
+        Stream<CompletableFuture<?>> polls = nodeClients.entrySet().stream()
+                .filter(node -> node.getKey().site().equals(site) && !stoppedNodes.contains(node.getKey()))
+                .map(node -> node.getValue()
+                        .getHealth()
+                        .orTimeout(HEALTH_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        .thenAccept(health -> healthByNode.put(node.getKey().index(), health))
+                        .exceptionally(_ -> null));
+        deliverResult(
+                combineAll(polls),
+                _ -> onRoles.accept(new Roles(
+                        filterNodes(healthByNode, NodeHealth::leader)
+                                .findFirst()
+                                .orElse(null),
+                        filterNodes(healthByNode, NodeHealth::voter).toList())));
+    }
+
+    private static Stream<Integer> filterNodes(Map<Integer, NodeHealth> healthByNode, Predicate<NodeHealth> hasRole) {
+        return healthByNode.entrySet().stream()
+                .filter(node -> hasRole.test(node.getValue()))
+                .map(Map.Entry::getKey)
+                .sorted();
+    }
+
+    @Override
+    public void saveDisks(List<NodeId> nodes, Runnable onSaved) {
+        runBlocking(() -> faultControl.saveDisks(nodes), onSaved);
+    }
+
+    @Override
+    public void applyProcessFault(ProcessFault fault, List<NodeId> nodes, Runnable onApplied) {
+        nodes.forEach(
+                fault == ProcessFault.KILL || fault == ProcessFault.PAUSE ? stoppedNodes::add : stoppedNodes::remove);
+        runBlocking(() -> faultControl.applyProcessFault(fault, nodes), onApplied);
+    }
+
+    @Override
+    public void applyLinkFaults(LinkFaults faults, Runnable onApplied) {
+        runBlocking(() -> faultControl.applyLinkFaults(faults), onApplied);
+    }
+
+    /** The preload has warmed the driver's request path; this keeps connection set-up and GC out of the waits. */
+    @Override
+    public void prepareTimedEvents(Runnable onPrepared) {
+        Stream<CompletableFuture<?>> connections =
+                ConnectionPlan.countConnectionsPerNode(scenario.timedEvents(), manifest).entrySet().stream()
+                        .map(site ->
+                                requireNonNull(siteClients.get(site.getKey())).openConnections(site.getValue()));
+        deliverResult(combineAll(connections), _ -> {
+            // Otherwise the full collection shrinks the heap, and the burst needs young collections.
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");
+            System.gc();
+            initialGcTimeMs = readGcTimeMs();
+            progress.accept("replaying " + scenario.timedEvents().size() + " timed events, then waiting 10 s");
+            onPrepared.run();
+        });
+    }
+
+    @Override
+    public void recordSendLag(long lagUs) {
+        sendLagsUs.add(lagUs);
+    }
+
+    private DriverRun.Overhead measureOverhead() {
+        return new DriverRun.Overhead(
+                Percentiles.of(sendLagsUs.stream().mapToDouble(lagUs -> lagUs / 1e3)),
+                readGcTimeMs() - initialGcTimeMs);
+    }
+
+    private static long readGcTimeMs() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+
+    private void runBlocking(BlockingAction action, Runnable onCompleted) {
+        CompletableFuture<Void> completion = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        action.run();
+                    } catch (IOException | InterruptedException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                faultExecutor);
+        deliverResult(completion, _ -> onCompleted.run());
+    }
+
+    /** Runs {@code callback} on the replay thread. A failure ends the run. */
+    private <T extends @Nullable Object> void deliverResult(CompletableFuture<T> future, Consumer<T> callback) {
+        var _ = future.thenAcceptAsync(callback, replayExecutor).exceptionally(failure -> {
+            result.completeExceptionally(failure);
+            return null;
+        });
+    }
+
+    private static CompletableFuture<Void> combineAll(Stream<CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private interface BlockingAction {
+        void run() throws IOException, InterruptedException;
+    }
+}

@@ -1,0 +1,83 @@
+package io.edgebid.lab.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.api.json.Json;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteClient;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.cluster.ClusterManifest;
+import io.edgebid.lab.cluster.FaultControl;
+import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
+import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.scenario.WorkloadEvent;
+import io.edgebid.node.emulation.LinkFaults;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** A running cluster that is reached only through its HTTP API, so its processes cannot be signalled. */
+final class RemoteCluster implements FaultControl, AutoCloseable {
+    private final ClientTransport transport = new ClientTransport(1);
+    private final Map<String, Host> hostsByName = new TreeMap<>();
+
+    /** {@code client} reaches whichever of the host's nodes answers. */
+    private record Host(List<NodeId> nodes, SiteClient client) {}
+
+    RemoteCluster(ClusterManifest manifest) {
+        manifest.nodes().stream()
+                .collect(Collectors.groupingBy(node -> node.apiUrl().getHost()))
+                .forEach((name, nodes) -> {
+                    List<URI> urls =
+                            nodes.stream().map(ClusterManifest.Node::apiUrl).toList();
+                    List<NodeId> ids =
+                            nodes.stream().map(ClusterManifest.Node::toNodeId).toList();
+                    hostsByName.put(name, new Host(ids, new SiteClient(transport, urls, manifest.token())));
+                });
+    }
+
+    /** Rejects a scenario that needs {@link #applyProcessFault}. */
+    static void checkScenario(Scenario scenario) {
+        for (WorkloadEvent event : scenario.timedEvents()) {
+            if (event instanceof WorkloadEvent.MachineFault && !(event instanceof WorkloadEvent.Isolate)) {
+                throw new IllegalArgumentException("with --cluster, processes cannot be signalled; apply "
+                        + Json.toText(event) + " on its host and declare it with 'edgebid assemble --faults'");
+            }
+        }
+    }
+
+    Set<String> listHosts() {
+        return hostsByName.keySet();
+    }
+
+    HostClock measureClock(String name) {
+        Host host = requireNonNull(hostsByName.get(name));
+        return HostClock.measureOffset(name, host.nodes(), host.client());
+    }
+
+    /** A scenario that passes {@link #checkScenario} has no disk to save. */
+    @Override
+    public void saveDisks(List<NodeId> nodes) {}
+
+    @Override
+    public void applyProcessFault(ProcessFault fault, List<NodeId> nodes) {
+        throw new UnsupportedOperationException("cannot apply " + fault + " to remote nodes " + nodes);
+    }
+
+    @Override
+    public void applyLinkFaults(LinkFaults faults) {
+        CompletableFuture.allOf(hostsByName.values().stream()
+                        .map(host -> host.client().post("/v1/emulation", faults, LinkFaults.class))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+}

@@ -1,0 +1,179 @@
+package io.edgebid.lab.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
+import io.edgebid.node.emulation.EmulationFiles;
+import io.edgebid.node.emulation.LinkFaults;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The node processes that this JVM started. Unless detached, they stop on {@link #close} or when this JVM exits. */
+public final class Cluster implements FaultControl, AutoCloseable {
+    private static final int LOG_TAIL_LINE_COUNT = 12;
+    private static final Path SETSID_EXECUTABLE = Path.of("/usr/bin/setsid");
+
+    private final ClusterDirectory directory;
+    private final NodeJvm jvm;
+    private final boolean newSessions;
+    private final Thread shutdownHook = new Thread(this::stopNodes, "stop-nodes");
+    /** Excludes nodes that were killed on purpose. */
+    private final Map<NodeId, Process> processes = new ConcurrentHashMap<>();
+
+    private boolean closed;
+
+    /** With {@code newSessions}, the terminal's signals do not reach the nodes. */
+    Cluster(ClusterDirectory directory, NodeJvm jvm, boolean newSessions) {
+        this.directory = directory;
+        this.jvm = jvm;
+        this.newSessions = newSessions && Files.isExecutable(SETSID_EXECUTABLE);
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    /** Returns the pid. Synchronized so that the shutdown hook misses no process. */
+    synchronized long startNode(NodeId node) throws IOException {
+        if (closed) {
+            throw new IllegalStateException("the cluster was stopped");
+        }
+        List<String> command = new ArrayList<>(jvm.createCommand(directory, node));
+        if (newSessions) {
+            command.addFirst(SETSID_EXECUTABLE.toString());
+        }
+        Process process = new ProcessBuilder(command)
+                .directory(directory.getNodeDirectory(node).toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.getLogFile(node).toFile()))
+                .start();
+        processes.put(node, process);
+        process.getOutputStream().close();
+        return process.pid();
+    }
+
+    @Override
+    public void applyLinkFaults(LinkFaults faults) {
+        EmulationFiles.publishFaults(directory.getEmulationDirectory(), faults);
+    }
+
+    @Override
+    public void applyProcessFault(ProcessFault fault, List<NodeId> nodes) throws IOException, InterruptedException {
+        checkNodesAlive();
+        switch (fault) {
+            case KILL -> {
+                List<ProcessHandle> handles = listHandles(nodes);
+                synchronized (this) {
+                    nodes.forEach(processes::remove);
+                }
+                NodeProcesses.killProcesses(handles);
+            }
+            case PAUSE -> signalNodes("STOP", nodes);
+            case RESUME -> signalNodes("CONT", nodes);
+            case RESTART_INTACT, RESTART_EMPTY, RESTART_STALE -> {
+                for (NodeId node : nodes) {
+                    if (fault != ProcessFault.RESTART_INTACT) {
+                        FileTrees.deleteTree(directory.getDataDirectory(node));
+                    }
+                    if (fault == ProcessFault.RESTART_STALE) {
+                        FileTrees.copyTree(directory.getSavedDataDirectory(node), directory.getDataDirectory(node));
+                    }
+                    startNode(node);
+                }
+            }
+        }
+    }
+
+    /** Each node is paused meanwhile, so that its copy is crash-consistent. */
+    @Override
+    public void saveDisks(List<NodeId> nodes) throws IOException, InterruptedException {
+        for (NodeId node : nodes) {
+            signalNodes("STOP", List.of(node));
+            FileTrees.copyTree(directory.getDataDirectory(node), directory.getSavedDataDirectory(node));
+            signalNodes("CONT", List.of(node));
+        }
+    }
+
+    /** Throws, with the end of the node's log, if a node has exited by itself. */
+    public synchronized void checkNodesAlive() {
+        if (closed) {
+            throw new IllegalStateException("the cluster was stopped");
+        }
+        processes.forEach((node, process) -> {
+            if (!process.isAlive()) {
+                Path logFile = directory.getLogFile(node);
+                throw new IllegalStateException("node %s exited with code %d; %s ends with:%n%s"
+                        .formatted(node, process.exitValue(), logFile, readTail(logFile)));
+            }
+        });
+    }
+
+    private static String readTail(Path logFile) {
+        try {
+            List<String> lines = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
+            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void signalNodes(String signal, List<NodeId> nodes) throws IOException, InterruptedException {
+        if (!NodeProcesses.sendSignal(signal, listHandles(nodes))) {
+            throw new IOException("could not send SIG" + signal + " to " + nodes);
+        }
+    }
+
+    private List<ProcessHandle> listHandles(Collection<NodeId> nodes) {
+        return nodes.stream()
+                .map(node -> requireNonNull(processes.get(node)).toHandle())
+                .toList();
+    }
+
+    /** Returns when no node of the directory runs any more, as after {@code cluster down}. */
+    public void waitUntilExited() throws InterruptedException {
+        while (!NodeProcesses.findProcesses(directory).isEmpty()) {
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    /** Lets the nodes outlive this JVM. */
+    synchronized void detach() {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        closed = true;
+    }
+
+    public synchronized void stopNodes() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        try {
+            NodeProcesses.stopProcesses(listHandles(processes.keySet()));
+            // Nodes that the user restarted with the command in the manifest.
+            NodeProcesses.stopNodes(directory);
+        } catch (IOException | InterruptedException e) {
+            processes.values().forEach(Process::destroyForcibly);
+            throw new IllegalStateException("the nodes were killed, since stopping them failed: " + e, e);
+        }
+    }
+
+    /** The shutdown hook stays registered, since removing it fails during a shutdown. It then does nothing. */
+    @Override
+    public void close() {
+        stopNodes();
+    }
+}

@@ -1,0 +1,109 @@
+package io.edgebid.lab.cluster;
+
+import io.edgebid.core.model.NodeId;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** The layout of the directory that holds one host's nodes. */
+public record ClusterDirectory(Path root) {
+    private static final String LOCK_FILE_NAME = "cluster.lock";
+
+    /** Returns the cluster directory at {@code path}, creating it unless that would overwrite unrelated files. */
+    static ClusterDirectory create(Path path) throws IOException {
+        if (!Files.exists(path.resolve(LOCK_FILE_NAME))) {
+            for (Path entry : new ClusterDirectory(path).listEntries()) {
+                if (Files.exists(entry)) {
+                    throw new IllegalArgumentException(
+                            entry + " exists, but " + path + " is not a cluster's directory");
+                }
+            }
+            if (Files.isRegularFile(path)) {
+                throw new IllegalArgumentException(path + " is not a directory");
+            }
+            Files.write(Files.createDirectories(path).resolve(LOCK_FILE_NAME), new byte[0]);
+        }
+        return open(path);
+    }
+
+    private List<Path> listEntries() {
+        return List.of(
+                root.resolve(ClusterManifest.FILE_NAME),
+                getRecordDirectory(),
+                getEmulationDirectory(),
+                getTokenFile(),
+                getAuthorityFile(),
+                getDirectoryFile(),
+                getJvmOptionsFile(),
+                getNodesDirectory());
+    }
+
+    /** The root is canonical, because processes are recognized by the path of their configuration. */
+    public static ClusterDirectory open(Path path) throws IOException {
+        if (!Files.exists(path.resolve(LOCK_FILE_NAME))) {
+            throw new IllegalArgumentException(path + " is not a cluster's directory: it has no " + LOCK_FILE_NAME);
+        }
+        return new ClusterDirectory(path.toRealPath());
+    }
+
+    /** Excludes other launchers until the returned channel is closed. */
+    FileChannel acquireLock() throws IOException {
+        FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE_NAME), StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new IllegalArgumentException(root + " is in use: another command is starting its nodes");
+        }
+        return channel;
+    }
+
+    public Path getRecordDirectory() {
+        return root.resolve("record");
+    }
+
+    public Path getEmulationDirectory() {
+        return root.resolve("emulation");
+    }
+
+    public Path getTokenFile() {
+        return root.resolve("api-token");
+    }
+
+    Path getDirectoryFile() {
+        return root.resolve("directory.json");
+    }
+
+    Path getJvmOptionsFile() {
+        return root.resolve("jvm.options");
+    }
+
+    Path getAuthorityFile() {
+        return root.resolve("authority.pem");
+    }
+
+    Path getNodesDirectory() {
+        return root.resolve("nodes");
+    }
+
+    Path getNodeDirectory(NodeId node) {
+        return getNodesDirectory().resolve(node.site() + "." + node.index());
+    }
+
+    Path getConfigFile(NodeId node) {
+        return getNodeDirectory(node).resolve("config.json");
+    }
+
+    Path getLogFile(NodeId node) {
+        return getNodeDirectory(node).resolve("node.log");
+    }
+
+    Path getDataDirectory(NodeId node) {
+        return getNodeDirectory(node).resolve("data");
+    }
+
+    Path getSavedDataDirectory(NodeId node) {
+        return getNodeDirectory(node).resolve("saved-data");
+    }
+}

@@ -1,0 +1,104 @@
+package io.edgebid.lab.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.json.Json;
+import io.edgebid.api.json.JsonFiles;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.replay.NodeMachines;
+import io.edgebid.node.config.DirectoryFile;
+import io.edgebid.node.config.NodeConfig;
+import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.emulation.EmulationFiles;
+import io.edgebid.node.tls.CertificateAuthority;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Writes configurations and certificates. Their paths are relative, so a cluster directory can be copied. */
+final class ClusterGenerator {
+    private static final int TOKEN_BYTES = 24;
+
+    private final ClusterSpec spec;
+    private final Map<NodeId, NodeAddress> addresses;
+    private final @Nullable String listenHost;
+    private final String token;
+    private final CertificateAuthority authority = CertificateAuthority.generate();
+
+    /** With a null {@code listenHost}, each node listens on the host of its address. */
+    ClusterGenerator(ClusterSpec spec, Map<NodeId, NodeAddress> addresses, @Nullable String listenHost, String token) {
+        this.spec = spec;
+        this.addresses = addresses;
+        this.listenHost = listenHost;
+        this.token = token;
+    }
+
+    static String generateToken() {
+        byte[] bytes = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    /** Writes everything that {@code nodes} need, and no other node's key. */
+    void writeHost(ClusterDirectory directory, List<NodeId> nodes) throws IOException {
+        Map<NodeId, String> peerAddresses = new HashMap<>();
+        addresses.forEach((node, address) -> peerAddresses.put(node, address.formatPeerAddress()));
+        Files.write(directory.getDirectoryFile(), Json.toBytes(DirectoryFile.of(spec.directory(), peerAddresses)));
+        SecretFiles.writeSecret(directory.getTokenFile(), token);
+        authority.writeCertificate(directory.getAuthorityFile());
+        EmulationFiles.create(directory.getEmulationDirectory(), spec.links());
+        for (NodeId node : nodes) {
+            writeNode(directory, node, nodes.size() == addresses.size());
+        }
+        createManifest(nodes).write(directory.root());
+    }
+
+    ClusterManifest createManifest(List<NodeId> nodes) {
+        return new ClusterManifest(
+                token, nodes.stream().map(this::createManifestNode).toList());
+    }
+
+    private ClusterManifest.Node createManifestNode(NodeId node) {
+        List<Integer> machines = NodeMachines.listMachines(spec.directory(), node);
+        URI apiUrl = URI.create("http://" + requireNonNull(addresses.get(node)).formatApiAddress());
+        return new ClusterManifest.Node(node.site(), machines, apiUrl, null, null, null);
+    }
+
+    private void writeNode(ClusterDirectory directory, NodeId node, boolean sharedClock) throws IOException {
+        Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(node));
+        Path certificateFile = nodeDirectory.resolve("certificate.pem");
+        Path privateKeyFile = nodeDirectory.resolve("private-key.pem");
+        authority.issueCertificate(node, certificateFile, privateKeyFile);
+
+        NodeAddress address = requireNonNull(addresses.get(node));
+        NodeAddress listenAddress = new NodeAddress(requireNonNullElse(listenHost, address.host()), address.peerPort());
+        Function<Path, String> relativize =
+                path -> nodeDirectory.relativize(path).toString();
+        NodeConfig config = new NodeConfig(
+                NodeConfig.VERSION,
+                node.site(),
+                node.index(),
+                relativize.apply(directory.getDataDirectory(node)),
+                relativize.apply(directory.getDirectoryFile()),
+                relativize.apply(directory.getTokenFile()),
+                new NodeConfig.Tls(
+                        relativize.apply(directory.getAuthorityFile()),
+                        relativize.apply(certificateFile),
+                        relativize.apply(privateKeyFile)),
+                listenAddress.formatPeerAddress(),
+                listenAddress.formatApiAddress(),
+                relativize.apply(directory.getRecordDirectory()),
+                new NodeConfig.Emulation(relativize.apply(directory.getEmulationDirectory()), sharedClock),
+                spec.policy());
+        JsonFiles.write(directory.getConfigFile(node), config);
+    }
+}

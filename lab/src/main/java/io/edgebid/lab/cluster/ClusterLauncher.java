@@ -1,0 +1,115 @@
+package io.edgebid.lab.cluster;
+
+import io.edgebid.api.json.JsonFiles;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.node.config.DirectoryFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Starts nodes on this host. If a launch fails or is interrupted, the nodes that it started are stopped. */
+public final class ClusterLauncher {
+    private final JvmSource jvmSource;
+    private final Consumer<String> progress;
+
+    /** Called only after the input is validated, since it may spend time on building an AOT cache. */
+    @FunctionalInterface
+    public interface JvmSource {
+        NodeJvm prepareJvm(int processCount) throws IOException, InterruptedException;
+    }
+
+    public ClusterLauncher(JvmSource jvmSource, Consumer<String> progress) {
+        this.jvmSource = jvmSource;
+        this.progress = progress;
+    }
+
+    /** Starts a whole city and returns when every node is ready. A stopped city in {@code path} keeps its data. */
+    public Cluster startCity(ClusterSpec spec, Path path) throws IOException, InterruptedException {
+        return launchCity(spec, path, false);
+    }
+
+    /** As {@link #startCity}, but the nodes outlive this JVM. */
+    public void startDetachedCity(ClusterSpec spec, Path path) throws IOException, InterruptedException {
+        launchCity(spec, path, true).detach();
+    }
+
+    /**
+     * Starts, detached, the nodes of {@code path} that are not running. Returns when they answer, since readiness may
+     * depend on other hosts.
+     */
+    public void startStoppedNodes(Path path) throws IOException, InterruptedException {
+        ClusterDirectory directory = ClusterDirectory.open(path);
+        try (FileChannel _ = directory.acquireLock()) {
+            launchNodes(directory, true, ReadinessMonitor.Condition.LIVE).detach();
+        }
+    }
+
+    private Cluster launchCity(ClusterSpec spec, Path path, boolean newSessions)
+            throws IOException, InterruptedException {
+        List<NodeId> nodes = ClusterSpec.listNodes(spec.directory());
+        HostMemory.checkCapacity(nodes.size());
+        ClusterDirectory directory = ClusterDirectory.create(path);
+        try (FileChannel _ = directory.acquireLock();
+                PortReservation ports = new PortReservation()) {
+            NodeProcesses.checkStopped(directory);
+            String token = ClusterGenerator.generateToken();
+            if (Files.exists(path.resolve(ClusterManifest.FILE_NAME))) {
+                checkSameSites(directory, spec.directory());
+                token = ClusterManifest.read(path).token();
+            }
+            Map<NodeId, NodeAddress> addresses =
+                    ports.reserveAddresses(nodes, directory.root().toString().hashCode());
+            new ClusterGenerator(spec, addresses, null, token).writeHost(directory, nodes);
+            return launchNodes(directory, newSessions, ReadinessMonitor.Condition.READY);
+        }
+    }
+
+    private static void checkSameSites(ClusterDirectory directory, Directory expected) {
+        Directory actual = JsonFiles.read(directory.getDirectoryFile(), DirectoryFile.class)
+                .toDirectory();
+        if (!Set.copyOf(actual.getSites()).equals(Set.copyOf(expected.getSites()))) {
+            throw new IllegalArgumentException(
+                    directory.root() + " holds the data of a city with other sites, machines or --processes-per-site");
+        }
+    }
+
+    private Cluster launchNodes(ClusterDirectory directory, boolean newSessions, ReadinessMonitor.Condition condition)
+            throws IOException, InterruptedException {
+        ClusterManifest manifest = ClusterManifest.read(directory.root());
+        Map<Path, Long> runningPids = new HashMap<>();
+        NodeProcesses.findProcesses(directory)
+                .forEach((process, configFile) -> runningPids.put(configFile, process.pid()));
+        int processCount = manifest.nodes().size() - runningPids.size();
+        HostMemory.checkCapacity(processCount);
+        NodeJvm jvm = jvmSource.prepareJvm(processCount);
+        jvm.writeOptionsFile(directory);
+
+        progress.accept("starting " + processCount + " nodes");
+        Cluster cluster = new Cluster(directory, jvm, newSessions);
+        try {
+            List<ClusterManifest.Node> entries = new ArrayList<>();
+            for (ClusterManifest.Node entry : manifest.nodes()) {
+                NodeId node = entry.toNodeId();
+                Long runningPid = runningPids.get(directory.getConfigFile(node));
+                long pid = runningPid != null ? runningPid : cluster.startNode(node);
+                entries.add(
+                        entry.withProcess(pid, directory.getDataDirectory(node), jvm.createCommand(directory, node)));
+                cluster.checkNodesAlive();
+            }
+            new ClusterManifest(manifest.token(), entries).write(directory.root());
+            ReadinessMonitor.waitUntilReady(manifest, condition, cluster::checkNodesAlive, progress);
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+}

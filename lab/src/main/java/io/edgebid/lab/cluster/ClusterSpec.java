@@ -1,0 +1,26 @@
+package io.edgebid.lab.cluster;
+
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.lab.scenario.City;
+import io.edgebid.node.config.PolicyOverrides;
+import io.edgebid.node.emulation.Link;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a city's node configurations are generated from. */
+public record ClusterSpec(
+        Directory directory, List<Link> links, @Nullable PolicyOverrides policy) {
+    /** Returns {@code city} with the default process count and policy. */
+    public static ClusterSpec of(City city) {
+        return new ClusterSpec(city.toDirectory(Site.VOTER_COUNT), city.toLinks(), null);
+    }
+
+    /** Returns every node, by site and then by index. */
+    public static List<NodeId> listNodes(Directory directory) {
+        return directory.getSites().stream()
+                .flatMap(site -> site.listNodes().stream().map(index -> new NodeId(site.id(), index)))
+                .toList();
+    }
+}

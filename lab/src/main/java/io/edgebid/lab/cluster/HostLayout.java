@@ -1,0 +1,72 @@
+package io.edgebid.lab.cluster;
+
+import io.edgebid.api.ApiLimits;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads a city over several hosts. Nodes are assigned round robin, so a site's voters, which are consecutive, get
+ * different hosts.
+ *
+ * @param hosts the names or addresses at which the hosts reach each other
+ * @param listenHost the address that nodes listen on; null for their host's
+ */
+public record HostLayout(List<String> hosts, @Nullable String listenHost, int firstPort, int lastPort) {
+    private static final Pattern HOST_PATTERN = Pattern.compile("\\p{Alnum}([\\p{Alnum}.-]{0,251}\\p{Alnum})?");
+    private static final int MAX_PORT = 65_535;
+
+    public HostLayout {
+        hosts = List.copyOf(hosts);
+        if (hosts.size() < Site.VOTER_COUNT || Set.copyOf(hosts).size() != hosts.size()) {
+            throw new IllegalArgumentException(
+                    "hosts must be at least " + Site.VOTER_COUNT + " distinct names, got " + hosts);
+        }
+        Stream.concat(hosts.stream(), Stream.ofNullable(listenHost)).forEach(HostLayout::checkHost);
+        ApiLimits.checkRange("the first port", firstPort, 1, MAX_PORT);
+        ApiLimits.checkRange("the last port", lastPort, firstPort, MAX_PORT);
+    }
+
+    private static void checkHost(String host) {
+        if (!HOST_PATTERN.matcher(host).matches() || URI.create("//" + host).getHost() == null) {
+            throw new IllegalArgumentException("a host must be a DNS name or an IPv4 address, got \"" + host + "\"");
+        }
+    }
+
+    /** Writes the whole city's manifest to {@code root}, and each host's cluster directory to {@code hosts/HOST}. */
+    public void writeDirectories(ClusterSpec spec, Path root) throws IOException {
+        if (!FileTrees.isMissingOrEmpty(root)) {
+            throw new IllegalArgumentException(root + " must be a new or empty directory");
+        }
+        List<NodeId> nodes = ClusterSpec.listNodes(spec.directory());
+        int portCount = Math.ceilDiv(nodes.size(), hosts.size()) * NodeAddress.PORTS_PER_NODE;
+        if (firstPort + portCount - 1 > lastPort) {
+            throw new IllegalArgumentException(
+                    "each host needs %d ports, got the range %d to %d".formatted(portCount, firstPort, lastPort));
+        }
+        Map<NodeId, NodeAddress> addresses = new HashMap<>();
+        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            String host = hosts.get(index % hosts.size());
+            int port = firstPort + index / hosts.size() * NodeAddress.PORTS_PER_NODE;
+            addresses.put(nodes.get(index), new NodeAddress(host, port));
+            nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(nodes.get(index));
+        }
+        ClusterGenerator generator =
+                new ClusterGenerator(spec, addresses, listenHost, ClusterGenerator.generateToken());
+        for (Map.Entry<String, List<NodeId>> host : nodesByHost.entrySet()) {
+            generator.writeHost(ClusterDirectory.create(root.resolve("hosts", host.getKey())), host.getValue());
+        }
+        generator.createManifest(nodes).write(root);
+    }
+}

@@ -1,0 +1,41 @@
+package io.edgebid.lab.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Refuses to start more nodes than this host's memory holds. */
+final class HostMemory {
+    /** The proportional set size of a voter in a 120-site city, with slack; see journal/jvm-flags.md. */
+    private static final long NODE_MEMORY_MIB = 150;
+
+    private static final Path MEMINFO_FILE = Path.of("/proc/meminfo");
+
+    private HostMemory() {}
+
+    static void checkCapacity(int processCount) throws IOException {
+        long requiredMib = processCount * NODE_MEMORY_MIB;
+        long availableMib = readAvailableMib();
+        if (requiredMib > availableMib) {
+            throw new IllegalArgumentException(
+                    ("%d processes need about %d MiB of memory, but %d MiB are available; use a smaller city, "
+                                    + "fewer --processes-per-site, several hosts or 'edgebid simulate'")
+                            .formatted(processCount, requiredMib, availableMib));
+        }
+    }
+
+    private static long readAvailableMib() throws IOException {
+        // The JDK's total respects cgroup limits, but its free size counts the page cache as used.
+        long limitMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        if (!Files.exists(MEMINFO_FILE)) {
+            return limitMib;
+        }
+        Matcher available = Pattern.compile("MemAvailable: *(\\d+) kB").matcher(Files.readString(MEMINFO_FILE));
+        return available.find() ? Math.min(limitMib, Long.parseLong(available.group(1)) >> 10) : limitMib;
+    }
+}

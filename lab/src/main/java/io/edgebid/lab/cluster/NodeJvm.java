@@ -1,0 +1,69 @@
+package io.edgebid.lab.cluster;
+
+import io.edgebid.core.model.NodeId;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * How a node's JVM is started: with this process's JDK and class path.
+ *
+ * @param extraOptions follow the default options, and so override them
+ */
+public record NodeJvm(String mainClass, List<String> extraOptions) {
+    /** Chosen for hundreds of JVMs on one host; journal/jvm-flags.md has what each gains. */
+    private static final List<String> DEFAULT_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-Xms32m",
+            "-Xmx256m",
+            "-Xss512k",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CompileThresholdScaling=0.1",
+            "-XX:+UseCompactObjectHeaders",
+            "-Djdk.tls.namedGroups=x25519",
+            "-XX:-UsePerfData",
+            "-XX:+ExitOnOutOfMemoryError",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow");
+
+    public NodeJvm withOptions(String... options) {
+        return new NodeJvm(
+                mainClass,
+                Stream.concat(extraOptions.stream(), Stream.of(options)).toList());
+    }
+
+    public static String getExecutable() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    public static List<Path> listClassPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath())
+                .toList();
+    }
+
+    public List<String> listOptions() {
+        String classPath = listClassPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+        return Stream.of(DEFAULT_OPTIONS, extraOptions, List.of("-cp", classPath))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** The options go in an argument file: {@link ProcessHandle} reports no arguments for a command over 4 KiB. */
+    void writeOptionsFile(ClusterDirectory directory) throws IOException {
+        List<String> lines = listOptions().stream()
+                .map(option -> "\"" + option.replace("\\", "\\\\").replace("\"", "\\\"") + "\"")
+                .toList();
+        Files.write(directory.getJvmOptionsFile(), lines);
+    }
+
+    List<String> createCommand(ClusterDirectory directory, NodeId node) {
+        String configFile = directory.getConfigFile(node).toString();
+        return List.of(getExecutable(), "@" + directory.getJvmOptionsFile(), mainClass, "node", "--config", configFile);
+    }
+}

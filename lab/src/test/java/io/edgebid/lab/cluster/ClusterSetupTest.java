@@ -1,0 +1,105 @@
+package io.edgebid.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.scenario.City;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterSetupTest {
+    private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4");
+
+    private final ClusterLauncher launcher = new ClusterLauncher(
+            _ -> {
+                throw new AssertionError("no node must start");
+            },
+            _ -> {});
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void reservesDisjointPortsForConcurrentLaunches() throws IOException {
+        List<NodeId> nodes = ClusterSpec.listNodes(createSpec(20, 3).directory());
+        try (PortReservation first = new PortReservation();
+                PortReservation second = new PortReservation()) {
+            List<Integer> ports = Stream.of(first.reserveAddresses(nodes, 7), second.reserveAddresses(nodes, 7))
+                    .flatMap(addresses -> addresses.values().stream())
+                    .flatMap(address -> Stream.of(address.peerPort(), address.peerPort() + 1))
+                    .toList();
+
+            assertThat(ports).hasSize(240).doesNotHaveDuplicates().allMatch(port -> port < 32_768);
+        }
+    }
+
+    @Test
+    void putsVotersOnDifferentHostsAndKeepsSecretsPrivate() throws IOException {
+        new HostLayout(HOSTS, null, 10_000, 10_009).writeDirectories(createSpec(4, 5), directory);
+
+        ClusterManifest manifest = ClusterManifest.read(directory);
+        assertThat(manifest.nodes())
+                .extracting(ClusterManifest.Node::apiUrl)
+                .hasSize(20)
+                .doesNotHaveDuplicates();
+        for (String site : manifest.listSites()) {
+            assertThat(manifest.listApiUrls(site).subList(0, 3))
+                    .extracting(URI::getHost)
+                    .doesNotHaveDuplicates();
+        }
+        assertThat(FileTrees.listTree(directory.resolve("hosts", HOSTS.getFirst())))
+                .filteredOn(file -> Stream.of("private-key.pem", "api-token", "cluster.json")
+                        .anyMatch(file::endsWith))
+                .hasSize(5 + 2)
+                .allSatisfy(file -> assertThat(Files.getPosixFilePermissions(file))
+                        .isEqualTo(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    @Test
+    void rejectsAnInvalidHostLayout() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(
+                        () -> new HostLayout(HOSTS, null, 10_000, 10_008).writeDirectories(createSpec(4, 5), directory))
+                .withMessageContaining("needs 10 ports");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new HostLayout(HOSTS.subList(0, 2), null, 1, 9))
+                .withMessageContaining("at least 3");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new HostLayout(List.of("a", "b", ".."), null, 1, 9))
+                .withMessageContaining("DNS name");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesACityThatExceedsMemory() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> launcher.startCity(createSpec(200, 1_000), directory))
+                .withMessageContaining("200000 processes need");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesAnUnrelatedDirectory() throws IOException {
+        Path file = Files.createFile(directory.resolve("nodes"));
+
+        assertThatIllegalArgumentException().isThrownBy(() -> launcher.startCity(createSpec(1, 3), directory));
+        assertThat(FileTrees.listTree(directory)).containsExactly(directory, file);
+    }
+
+    private static ClusterSpec createSpec(int siteCount, int machineCount) {
+        List<City.CitySite> sites = IntStream.range(0, siteCount)
+                .mapToObj(index ->
+                        City.CitySite.of("site-" + index, null, 1, List.of(new City.MachineGroup(machineCount, 1, 1))))
+                .toList();
+        return new ClusterSpec(new City(null, sites, List.of()).toDirectory(City.PROCESS_PER_MACHINE), List.of(), null);
+    }
+}
