@@ -1,0 +1,69 @@
+package io.edgebid.node.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A raw socket, which can send what an HTTP client library would reject. */
+final class TestConnection implements AutoCloseable {
+    static final String AUTHORIZATION = "Authorization: Bearer secret\r\n";
+
+    record Response(int status, Map<String, String> headers, String body) {}
+
+    private final Socket socket = new Socket();
+    private final BufferedReader reader;
+
+    TestConnection(SocketAddress address) throws IOException {
+        socket.connect(address);
+        socket.setSoTimeout(30_000);
+        reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+    }
+
+    static String formatRequest(String methodAndPath, String body, String... headers) {
+        StringBuilder text = new StringBuilder(methodAndPath + " HTTP/1.1\r\n" + AUTHORIZATION);
+        for (String header : headers) {
+            text.append(header).append("\r\n");
+        }
+        return text + "Content-Length: " + body.getBytes(UTF_8).length + "\r\n\r\n" + body;
+    }
+
+    TestConnection sendText(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return this;
+    }
+
+    Response readHead() throws IOException {
+        int status = Integer.parseInt(reader.readLine().substring(9, 12));
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        for (String line = reader.readLine(); !line.isEmpty(); line = reader.readLine()) {
+            String[] nameAndValue = line.split(": ", 2);
+            headers.put(nameAndValue[0], nameAndValue[1]);
+        }
+        return new Response(status, headers, "");
+    }
+
+    Response readResponse() throws IOException {
+        Response head = readHead();
+        byte[] body = new byte[Integer.parseInt(head.headers().get("Content-Length"))];
+        for (int index = 0; index < body.length; index++) {
+            body[index] = (byte) reader.read();
+        }
+        return new Response(head.status(), head.headers(), new String(body, UTF_8));
+    }
+
+    boolean isAtEndOfStream() throws IOException {
+        return reader.read() < 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
