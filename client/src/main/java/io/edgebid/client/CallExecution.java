@@ -124,8 +124,11 @@ final class CallExecution<T> {
         }
         if (!result.isDone()) {
             startAttempt();
-        } else if (openAttempts.isEmpty()) {
-            // Until then the losing attempts stay open, so that their connections can be reused.
+            return;
+        }
+        cancelTimer(attemptTimer);
+        // Losing attempts stay open until their response or the deadline, so that their connections can be reused.
+        if (openAttempts.isEmpty()) {
             finish();
         }
     }

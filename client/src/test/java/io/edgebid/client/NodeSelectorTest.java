@@ -1,0 +1,34 @@
+package io.edgebid.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
+
+class NodeSelectorTest {
+    private final NodeSelector selector = new NodeSelector(3, 0);
+    private final BitSet excluded = new BitSet();
+
+    @Test
+    void advancesPastFollowersAndStaysAtTheLeader() {
+        selector.recordSuccess(0, false, 0);
+        assertThat(selector.selectNode(excluded, 0)).isEqualTo(1);
+        selector.recordSuccess(1, true, 0);
+        selector.recordSuccess(2, false, 0);
+        assertThat(selector.selectNode(excluded, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void avoidsFailedNodeTemporarilyUnlessNoOtherRemains() {
+        selector.recordFailure(1, 0);
+        excluded.set(0);
+        assertThat(selector.selectNode(excluded, 1)).isEqualTo(2);
+        assertThat(selector.selectNode(excluded, Duration.ofSeconds(10).toNanos()))
+                .isEqualTo(1);
+        excluded.set(2);
+        assertThat(selector.selectNode(excluded, 1)).isEqualTo(1);
+        excluded.set(1);
+        assertThat(selector.selectNode(excluded, 1)).isEqualTo(NodeSelector.NONE);
+    }
+}

@@ -1,0 +1,196 @@
+package io.edgebid.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.edgebid.api.ApiException;
+import io.edgebid.api.ApiHeaders;
+import io.edgebid.api.NodeHealth;
+import io.edgebid.api.Outcome;
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.ProblemType;
+import io.edgebid.api.TaskListing;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class SiteClientTest {
+    private static final PlacementAnswer PLACED = PlacementAnswer.createPlaced("a", true, "b", 1, 2, 3, 1);
+    private static final NodeHealth HEALTH = new NodeHealth(true, true, true);
+
+    @AutoClose
+    private final StubNode first = new StubNode();
+
+    @AutoClose
+    private final StubNode second = new StubNode();
+
+    @AutoClose
+    private final ClientTransport transport = new ClientTransport(1);
+
+    private final SiteClient client = createClient(first.getUrl(), second.getUrl());
+
+    SiteClientTest() throws IOException {}
+
+    /** Keeps class loading out of the silence timeout of the first test. */
+    @BeforeAll
+    static void loadClasses() throws Exception {
+        try (StubNode node = new StubNode();
+                ClientTransport transport = new ClientTransport(1)) {
+            var answer = new SiteClient(transport, List.of(node.getUrl()), "secret")
+                    .post("/", PLACED, PlacementAnswer.class);
+            node.answerRequest(PLACED);
+            answer.join();
+        }
+    }
+
+    @Test
+    void repeatsSilentRequestWithSameKeyAndItsAge() throws Exception {
+        var answer = client.offloadTask("a/b c");
+        HttpExchange original = first.takeRequest();
+        HttpExchange duplicate = second.answerRequest(PLACED);
+
+        assertThat(answer.join()).isEqualTo(PLACED);
+        assertThat(duplicate.getRequestURI().getRawPath()).isEqualTo("/v1/tasks/a%2Fb%20c/offload");
+        assertThat(getHeader(duplicate, "Authorization")).isEqualTo("Bearer secret");
+        assertThat(getHeader(duplicate, ApiHeaders.IDEMPOTENCY_KEY))
+                .isNotBlank()
+                .isEqualTo(getHeader(original, ApiHeaders.IDEMPOTENCY_KEY));
+        assertThat(Integer.parseInt(getHeader(duplicate, ApiHeaders.REQUEST_AGE_MS)))
+                .isGreaterThanOrEqualTo(300);
+    }
+
+    @Test
+    void staysWithAnsweringNodeAfterFailover() throws Exception {
+        var answer = client.offloadTask("a");
+        first.takeRequest();
+        second.answerRequest(PLACED);
+        answer.join();
+        // Past the silence timeout of the answered attempt, which must no longer count.
+        Thread.sleep(400);
+
+        var _ = client.recoverSite();
+        assertThat(second.takeRequest().getRequestURI()).hasPath("/v1/site/recover");
+        assertThat(first.countUnreadRequests()).isZero();
+    }
+
+    @Test
+    void acceptsLateAnswerToEarlierAttempt() throws Exception {
+        var answer = client.offloadTask("a");
+        second.takeRequest();
+        first.answerRequest(PLACED);
+        assertThat(answer.join()).isEqualTo(PLACED);
+    }
+
+    @Test
+    void retriesAfterRefusedConnectionClosedConnectionAndServerError() throws Exception {
+        try (Socket notListening = new Socket()) {
+            notListening.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+            var answer = createClient(URI.create("http://127.0.0.1:" + notListening.getLocalPort()), first.getUrl())
+                    .offloadTask("a");
+            first.takeRequest().close();
+            first.answerRequest(ProblemType.UNAVAILABLE.createProblem("no leader"));
+            first.answerRequest("not an answer");
+            first.answerRequest(PLACED);
+            assertThat(answer.join()).isEqualTo(PLACED);
+        }
+    }
+
+    @Test
+    void treatsClientErrorAsDefinite() throws Exception {
+        var answer = client.offloadTask("a");
+        first.answerRequest(ProblemType.TASK_NOT_FOUND.createProblem("no task a"));
+        assertThatThrownBy(answer::join)
+                .cause()
+                .isInstanceOf(ApiException.class)
+                .hasMessage("no task a");
+    }
+
+    @Test
+    void answersUnknownAfterAtMostThreeOpenAttempts() {
+        URI url = first.getUrl();
+        long startNanos = System.nanoTime();
+        assertThat(createClient(url, url, url, url, url).offloadTask("a").join().outcome())
+                .isEqualTo(Outcome.UNKNOWN);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(1_950));
+        assertThat(first.countUnreadRequests()).isEqualTo(3);
+    }
+
+    @Test
+    void delaysDuplicateWhileNodeAnswersOtherRequests() throws Exception {
+        SiteClient sameNodeTwice = createClient(first.getUrl(), first.getUrl());
+        var answer = sameNodeTwice.offloadTask("slow");
+        first.takeRequest();
+        HttpExchange request;
+        do {
+            var _ = sameNodeTwice.offloadTask("fast");
+            request = first.answerRequest(PLACED);
+        } while (request.getRequestURI().getPath().contains("fast"));
+
+        assertThat(Integer.parseInt(getHeader(request, ApiHeaders.REQUEST_AGE_MS)))
+                .isGreaterThanOrEqualTo(900);
+        assertThat(answer.join()).isEqualTo(PLACED);
+    }
+
+    @Test
+    void sendsToLeaderOverConnectionOpenedAhead() throws Exception {
+        var opened = client.openConnections(1);
+        StubNode.sendResponse(first.takeRequest(), HEALTH, false);
+        HttpExchange probe = second.answerRequest(HEALTH);
+        opened.join();
+
+        var answer = client.offloadTask("a");
+        assertThat(second.answerRequest(PLACED).getRemoteAddress()).isEqualTo(probe.getRemoteAddress());
+        assertThat(answer.join()).isEqualTo(PLACED);
+        assertThat(first.countUnreadRequests()).isZero();
+    }
+
+    @Test
+    void followsTaskPages() throws Exception {
+        var tasks = createClient(first.getUrl()).listTasks();
+        first.answerRequest(new TaskListing(List.of(), "a&b"));
+        assertThat(first.answerRequest(new TaskListing(List.of(), null))
+                        .getRequestURI()
+                        .getRawQuery())
+                .isEqualTo("limit=2000&after=a%26b");
+        assertThat(tasks.join()).isEmpty();
+    }
+
+    @Test
+    void endsOpenRequestsWhenTransportCloses() throws Exception {
+        var answer = client.offloadTask("a");
+        first.takeRequest();
+        transport.close();
+        assertThat(answer.get(30, TimeUnit.SECONDS).outcome()).isEqualTo(Outcome.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"node:7400", "https://node:7400", "http://node", "http://node:70000", "http://node:7400/v1"})
+    void rejectsUnsupportedUrl(URI url) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> createClient(url))
+                .withMessageContaining("http://HOST:PORT");
+    }
+
+    private SiteClient createClient(URI... urls) {
+        return new SiteClient(transport, List.of(urls), "secret");
+    }
+
+    private static String getHeader(HttpExchange exchange, String name) {
+        return exchange.getRequestHeaders().getFirst(name);
+    }
+}
