@@ -51,7 +51,7 @@ final class ErrorReporter {
         };
     }
 
-    private static void printError(CommandLine command, String message) {
-        command.getErr().println("edgebid: " + message);
+    static void printError(CommandLine command, String message) {
+        command.getErr().println("edgebid: " + ResultFormatter.escapeControlCharacters(message));
     }
 }

@@ -19,13 +19,18 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     /** In the order of the help text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
-            // One class per line.
             DemoCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             AssembleCommand.class,
             CheckCommand.class,
             ScenarioCommand.class,
+            SubmitCommand.class,
+            OffloadCommand.class,
+            ShedCommand.class,
+            CancelCommand.class,
+            StatusCommand.class,
+            SiteCommand.class,
             CommandLine.HelpCommand.class);
 
     private static final String FOOTER = """

@@ -1,0 +1,21 @@
+package io.edgebid.cli;
+
+import io.edgebid.client.ClientTransport;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "cancel",
+        description = "Stop a task permanently and release its capacity.",
+        footer = {"%nExample:", "  edgebid cancel gate-7 --dir runs/city --site site-000"})
+final class CancelCommand extends IdempotentCommand {
+    @Parameters(paramLabel = "TASK", description = "Task id.")
+    private String taskId;
+
+    @Override
+    int runCommand(ClientTransport transport) throws IOException {
+        printResult(connectToSite(transport).cancelTask(taskId, idempotencyKey).join(), ResultFormatter::formatTask);
+        return ExitCodes.SUCCESS;
+    }
+}

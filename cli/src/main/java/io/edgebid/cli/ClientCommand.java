@@ -1,0 +1,64 @@
+package io.edgebid.cli;
+
+import io.edgebid.api.ApiException;
+import io.edgebid.api.json.Json;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteClient;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The base of the commands that call a site's API. */
+abstract class ClientCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    SiteOptions siteOptions;
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    private boolean json;
+
+    /** Returns the exit code. */
+    abstract int runCommand(ClientTransport transport) throws IOException;
+
+    @Override
+    public Integer call() throws IOException {
+        try (ClientTransport transport = new ClientTransport(1)) {
+            return runCommand(transport);
+        } catch (CompletionException e) {
+            if (json && e.getCause() instanceof ApiException failure) {
+                spec.commandLine().getOut().println(Json.toText(failure.getProblem()));
+            }
+            return ErrorReporter.reportFailure(e, spec.commandLine());
+        }
+    }
+
+    /** Reaches a node first, so that this JVM's class loading does not use up the request's 2 s. */
+    SiteClient connectToSite(ClientTransport transport) throws IOException {
+        SiteClient client = siteOptions.createClient(transport);
+        try {
+            client.getHealth().join();
+        } catch (CompletionException e) {
+            throw new IOException(
+                    "the request was not sent: "
+                            + Objects.requireNonNull(e.getCause()).getMessage(),
+                    e);
+        }
+        return client;
+    }
+
+    <T> void printResult(T result, Function<T, String> textFormatter) {
+        spec.commandLine().getOut().println(json ? Json.toText(result) : textFormatter.apply(result));
+    }
+
+    void printDiagnostic(String message) {
+        ErrorReporter.printError(spec.commandLine(), message);
+    }
+}

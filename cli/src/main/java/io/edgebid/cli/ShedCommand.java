@@ -1,0 +1,31 @@
+package io.edgebid.cli;
+
+import io.edgebid.api.Outcome;
+import io.edgebid.api.ShedAnswer;
+import io.edgebid.client.ClientTransport;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "shed",
+        description = {
+            "Move a number of tasks, chosen by the site, to other sites.",
+            "Exits with 3 if fewer were placed."
+        },
+        footer = {"%nExample:", "  edgebid shed 20 --dir runs/city --site site-000"})
+final class ShedCommand extends IdempotentCommand {
+    @Parameters(paramLabel = "COUNT", description = "Number of tasks.")
+    private int taskCount;
+
+    @Override
+    int runCommand(ClientTransport transport) throws IOException {
+        ShedAnswer answer =
+                connectToSite(transport).shedTasks(taskCount, idempotencyKey).join();
+        printResult(answer, _ -> ResultFormatter.formatShedAnswer(answer, taskCount));
+        if (answer.countOutcomes(Outcome.UNKNOWN) > 0) {
+            return ExitCodes.UNKNOWN_OUTCOME;
+        }
+        return answer.countOutcomes(Outcome.PLACED) == taskCount ? ExitCodes.SUCCESS : ExitCodes.REFUSED;
+    }
+}

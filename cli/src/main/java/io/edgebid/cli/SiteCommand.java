@@ -1,0 +1,71 @@
+package io.edgebid.cli;
+
+import io.edgebid.api.RecoveryAnswer;
+import io.edgebid.client.ClientTransport;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "site",
+        description = "Repair what a site cannot heal by itself.",
+        subcommands = {SiteCommand.Recover.class, SiteCommand.Remove.class},
+        footer = {"%nExamples:", SiteCommand.Recover.EXAMPLE, SiteCommand.Remove.EXAMPLE})
+final class SiteCommand {
+    private static void requireConfirmation(boolean force, String risk) {
+        if (!force) {
+            throw new IllegalArgumentException(risk + " Repeat with --force to accept this risk.");
+        }
+    }
+
+    @Command(
+            name = "recover",
+            description = {
+                "Restore a site that has lost its quorum and a voter machine, from the nodes that remain.",
+                Recover.RISK
+            },
+            footer = {"%nExample:", Recover.EXAMPLE})
+    static final class Recover extends ClientCommand {
+        static final String EXAMPLE = "  edgebid site recover --force --dir runs/city --site site-000";
+        static final String RISK = "Recovery loses the placements that only the missing voters stored."
+                + " If those voters are still running, the site splits and tasks can run twice.";
+
+        @Option(names = "--force", description = "Confirm that the missing voters are permanently stopped.")
+        private boolean force;
+
+        @Override
+        int runCommand(ClientTransport transport) throws IOException {
+            requireConfirmation(force, RISK);
+            printResult(connectToSite(transport).recoverSite().join(), RecoveryAnswer::detail);
+            return ExitCodes.SUCCESS;
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description = {
+                "Tell a site that another site is permanently stopped, so that it no longer waits for it.",
+                Remove.RISK
+            },
+            footer = {"%nExample:", Remove.EXAMPLE})
+    static final class Remove extends ClientCommand {
+        static final String EXAMPLE = "  edgebid site remove site-007 --force --dir runs/city --site site-000";
+        static final String RISK =
+                "Removal drops the tasks that the removed site sent here, and restarts the tasks sent there."
+                        + " If the removed site is still running, tasks can run twice.";
+
+        @Parameters(paramLabel = "STOPPED_SITE", description = "Id of the site that is permanently stopped.")
+        private String stoppedSite;
+
+        @Option(names = "--force", description = "Confirm that every machine of STOPPED_SITE is stopped.")
+        private boolean force;
+
+        @Override
+        int runCommand(ClientTransport transport) throws IOException {
+            requireConfirmation(force, RISK);
+            printResult(connectToSite(transport).removeSite(stoppedSite).join(), ResultFormatter::formatSite);
+            return ExitCodes.SUCCESS;
+        }
+    }
+}

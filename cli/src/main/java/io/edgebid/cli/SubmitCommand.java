@@ -1,0 +1,81 @@
+package io.edgebid.cli;
+
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.client.ClientTransport;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "submit",
+        description = "Submit a task. It runs at this site if it fits, else at a site within its latency limit.",
+        footer = {
+            "%nExample:",
+            "  edgebid submit gate-7 --dir runs/city --site site-000 --kind camera --model detector-s \\",
+            "    --accelerator-slots 1 --memory-mib 6144 --uplink-mbps 8 --latency-limit-ms 50 --duration-s 3600"
+        })
+final class SubmitCommand extends IdempotentCommand {
+    @Parameters(paramLabel = "TASK", description = "Task id, unique at this site.")
+    private String taskId;
+
+    @Option(names = "--kind", required = true, paramLabel = "KIND", description = "camera or chat.")
+    private TaskKind kind;
+
+    @Option(names = "--model", required = true, paramLabel = "NAME", description = "Model to run.")
+    private String model;
+
+    @Option(names = "--accelerator-slots", required = true, paramLabel = "N", description = "Slots on one machine.")
+    private int acceleratorSlots;
+
+    @Option(names = "--memory-mib", required = true, paramLabel = "N", description = "Memory on that machine.")
+    private int memoryMib;
+
+    @Option(names = "--uplink-mbps", required = true, paramLabel = "N", description = "Uplink at its host site.")
+    private int uplinkMbps;
+
+    @Option(
+            names = "--latency-limit-ms",
+            required = true,
+            paramLabel = "MS",
+            description = "Longest round trip between this site and the host.")
+    private double latencyLimitMs;
+
+    @Option(names = "--duration-s", required = true, paramLabel = "SECONDS", description = "Running time.")
+    private double durationS;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "N",
+            description = "0 to 9, higher first. Default: " + TaskSubmission.DEFAULT_PRIORITY + ".")
+    private @Nullable Integer priority;
+
+    @Option(
+            names = "--forwarding-mbps",
+            paramLabel = "N",
+            description = "Uplink at this site while the task runs elsewhere. Default: 0.")
+    private @Nullable Integer forwardingMbps;
+
+    @Option(names = "--machine", paramLabel = "INDEX", description = "Run on this machine of this site, or refuse.")
+    private @Nullable Integer machine;
+
+    @Override
+    int runCommand(ClientTransport transport) throws IOException {
+        TaskSubmission task = new TaskSubmission(
+                taskId,
+                kind,
+                model,
+                acceleratorSlots,
+                memoryMib,
+                uplinkMbps,
+                latencyLimitMs,
+                durationS,
+                priority,
+                forwardingMbps,
+                machine);
+        return reportAnswer(
+                connectToSite(transport).submitTask(task, idempotencyKey).join());
+    }
+}

@@ -1,0 +1,239 @@
+package io.edgebid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.api.json.JsonFiles;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.RequestError;
+import io.edgebid.core.proto.ResourceView;
+import io.edgebid.core.proto.ShedResult;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskKind;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.cluster.ClusterManifest;
+import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.http.ApiServer;
+import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
+import io.edgebid.node.runtime.NodeService;
+import io.edgebid.node.runtime.NodeStatus;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the commands through the real client and HTTP server, over a service with one fixed reply. */
+class ClientCommandTest implements NodeService {
+    private static final String SUBMIT =
+            "submit gate --kind chat --model m --accelerator-slots 1 --memory-mib 2 --uplink-mbps 3"
+                    + " --latency-limit-ms 4 --duration-s 5 --dir DIR --site a";
+
+    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final List<ClientRequest> requests = new CopyOnWriteArrayList<>();
+    private final StringWriter output = new StringWriter();
+    private final StringWriter errorOutput = new StringWriter();
+    private final ClientReply.Builder reply = ClientReply.newBuilder();
+
+    @AutoClose
+    private final Socket notListening = new Socket();
+
+    @TempDir
+    private Path directory;
+
+    private URI url;
+    private volatile boolean recoveryRequested;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        var address = (InetSocketAddress) new ServerBootstrap()
+                .group(loop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ApiServer("secret", this))
+                .bind("127.0.0.1", 0)
+                .syncUninterruptibly()
+                .channel()
+                .localAddress();
+        url = URI.create("http://127.0.0.1:" + address.getPort());
+        notListening.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+        URI stoppedUrl = URI.create("http://127.0.0.1:" + notListening.getLocalPort());
+        JsonFiles.write(
+                directory.resolve(ClusterManifest.FILE_NAME),
+                new ClusterManifest(
+                        "secret",
+                        List.of(createNode("a", stoppedUrl), createNode("a", url), createNode("stopped", stoppedUrl))));
+    }
+
+    @AfterEach
+    void stopServer() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void submitsTaskThroughTheLiveNode() {
+        reply.setAnswer(
+                createAnswer(Outcome.OUTCOME_PLACED).setSite("b").setMachine(3).setStarted(true));
+        assertThat(runCommand(SUBMIT + " --priority 6 --forwarding-mbps 7 --machine 8"))
+                .isZero();
+        assertThat(output.toString()).startsWith("gate: placed at b, machine 3 (");
+        TaskSpec.Builder expected = TaskSpec.newBuilder()
+                .setId("gate")
+                .setKind(TaskKind.TASK_KIND_CHAT)
+                .setModel("m")
+                .setAcceleratorSlots(1)
+                .setMemoryMib(2)
+                .setUplinkMbps(3)
+                .setLatencyLimitMs(4)
+                .setDurationMs(5_000)
+                .setPriority(6)
+                .setForwardingMbps(7);
+        assertThat(requests.getFirst().getSubmit())
+                .isEqualTo(
+                        SubmitTask.newBuilder().setSpec(expected).setMachine(8).build());
+    }
+
+    @Test
+    void exitsWithThreeOnRefusal() throws IOException {
+        SecretFiles.writeSecret(directory.resolve("token"), "secret\r\n");
+        reply.setAnswer(createAnswer(Outcome.OUTCOME_REFUSED).setReason(RefusalReason.REFUSAL_REASON_NO_CAPACITY));
+        assertThat(runCommand("offload @a/é+?% --json --token-file DIR/token --url " + url))
+                .isEqualTo(3);
+        assertThat(output.toString()).contains("\"reason\":\"no_capacity\"");
+        assertThat(requests.getFirst().getOffloadTaskId()).isEqualTo("@a/é+?%");
+    }
+
+    @Test
+    void printsTheKeyOfUnknownOutcome() {
+        reply.setError(RequestError.newBuilder().setDetail("no leader"));
+        assertThat(runCommand("cancel gate --json --dir DIR --site a")).isEqualTo(4);
+        assertThat(output.toString()).contains("\"outcome\":\"unknown\"");
+        assertThat(errorOutput.toString())
+                .contains(
+                        "no leader", "--idempotency-key " + requests.getFirst().getIdempotencyKey());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OUTCOME_PLACED, 1, 0", "OUTCOME_PLACED, 2, 3", "OUTCOME_REFUSED, 1, 3", "OUTCOME_UNKNOWN, 1, 4"})
+    void derivesShedExitCodeFromResults(Outcome outcome, int taskCount, int expectedExitCode) {
+        reply.setShed(ShedResult.newBuilder().addResults(createAnswer(outcome)));
+        assertThat(runCommand("shed " + taskCount + " --dir DIR --site a")).isEqualTo(expectedExitCode);
+    }
+
+    @Test
+    void escapesControlCharactersInTaskId() {
+        reply.setTask(TaskView.newBuilder().setSpec(TaskSpec.newBuilder().setId("a\u001b[2J\n%s")));
+        assertThat(runCommand("status a --dir DIR --site a")).isZero();
+        assertThat(output.toString()).hasLineCount(2).contains("a\\x1b[2J\\x0a%s  pending");
+    }
+
+    @Test
+    void showsCityAndNamesUnavailableSite() {
+        reply.setSite(SiteView.newBuilder()
+                .setId("a")
+                .setCapacity(createSlots(8))
+                .setCommitted(createSlots(5))
+                .setHeld(createSlots(1)));
+        assertThat(runCommand("status --dir DIR")).isEqualTo(1);
+        assertThat(output.toString()).hasLineCount(2).contains("5+1/8");
+        assertThat(errorOutput.toString()).startsWith("edgebid: stopped: no node");
+    }
+
+    @Test
+    void reportsFailureWhenNoNodeIsReachable() {
+        assertThat(runCommand("offload gate --dir DIR --site stopped")).isEqualTo(1);
+        assertThat(errorOutput.toString()).hasLineCount(1).contains("not sent");
+    }
+
+    @Test
+    void repairsSiteWhenForced() {
+        assertThat(runCommand("site recover --force --dir DIR --site a")).isZero();
+        assertThat(recoveryRequested).isTrue();
+        reply.setSite(SiteView.newBuilder().setId("a"));
+        assertThat(runCommand("site remove stopped --force --dir DIR --site a")).isZero();
+        assertThat(requests.getFirst().getRemoveSiteId()).isEqualTo("stopped");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "site recover --dir DIR --site a, can run twice",
+        "site remove stopped --dir DIR --site a, can run twice",
+        "offload gate, either --dir",
+        "offload gate --dir DIR, --site is required",
+        "offload gate --dir DIR --site other, no site other",
+        "status --dir DIR/missing, cluster.json",
+        "status gate --tasks --dir DIR --site a, at most one",
+        "shed 0 --dir DIR --site a, task_count",
+        "shed many --dir DIR --site a, edgebid shed --help",
+        SUBMIT + " --priority 10, priority"
+    })
+    void rejectsInvalidUsageInOneLine(String arguments, String expectedMessage) {
+        assertThat(runCommand(arguments)).isEqualTo(2);
+        assertThat(errorOutput.toString()).hasLineCount(1).contains(expectedMessage);
+        assertThat(requests).isEmpty();
+        assertThat(recoveryRequested).isFalse();
+    }
+
+    @Override
+    public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
+        requests.add(request);
+        onReply.accept(reply.build());
+    }
+
+    @Override
+    public NodeStatus getStatus() {
+        return new NodeStatus(true, true, true);
+    }
+
+    @Override
+    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+        recoveryRequested = true;
+        onResult.accept(new RecoveryResult(true, "recovered"));
+    }
+
+    private int runCommand(String commandLine) {
+        String[] arguments = Stream.of(commandLine.split(" "))
+                .map(word -> word.replace("DIR", directory.toString()))
+                .toArray(String[]::new);
+        return Main.createCommandLine(arguments)
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errorOutput))
+                .execute(arguments);
+    }
+
+    private static ClusterManifest.Node createNode(String site, URI url) {
+        return new ClusterManifest.Node(site, List.of(0), url, null, null, null);
+    }
+
+    private static Answer.Builder createAnswer(Outcome outcome) {
+        return Answer.newBuilder().setTaskId("gate").setOutcome(outcome);
+    }
+
+    private static ResourceView.Builder createSlots(int count) {
+        return ResourceView.newBuilder().setAcceleratorSlots(count);
+    }
+}
