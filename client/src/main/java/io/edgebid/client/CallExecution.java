@@ -42,6 +42,8 @@ final class CallExecution<T> {
     private @Nullable Future<?> deadlineTimer;
     private @Nullable Future<?> attemptTimer;
     private String lastFailure = "no response";
+    /** A node's own explanation, which says more than another node's connection error. */
+    private @Nullable Problem serverProblem;
 
     CallExecution(
             Call<T> call,
@@ -142,6 +144,7 @@ final class CallExecution<T> {
         }
         Problem problem = parseBody(response, Problem.class);
         if (response.status() >= 500) {
+            serverProblem = problem;
             recordFailure(nodeIndex, problem.detail());
         } else {
             result.completeExceptionally(new ApiException(problem));
@@ -155,8 +158,10 @@ final class CallExecution<T> {
 
     private void finish() {
         if (!result.isDone()) {
-            result.completeExceptionally(new ApiException(
-                    ProblemType.UNAVAILABLE.createProblem("no node of the site answered (" + lastFailure + ")")));
+            String detail = serverProblem != null
+                    ? serverProblem.detail()
+                    : "no node of the site answered (" + lastFailure + ")";
+            result.completeExceptionally(new ApiException(ProblemType.UNAVAILABLE.createProblem(detail)));
         }
         cancelTimer(attemptTimer);
         cancelTimer(deadlineTimer);
