@@ -1,10 +1,13 @@
 package io.edgebid.api.json;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
@@ -15,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Locale;
+import java.util.Objects;
 
 /** Restates library exceptions in terms of keys and values instead of Java classes. */
 final class ErrorMessages {
@@ -46,6 +50,8 @@ final class ErrorMessages {
                                 .map(String::valueOf)
                                 .sorted()
                                 .toList();
+            case InvalidTypeIdException e ->
+                describeSubtypes(e.getBaseType().getRawClass()) + ", got " + Objects.toString(e.getTypeId(), "none");
             case InvalidNullException _ -> "must not be null";
             case MismatchedInputException _ when message.startsWith("Missing required") -> "required key is missing";
             case InvalidFormatException e ->
@@ -62,6 +68,13 @@ final class ErrorMessages {
                         + message.replaceAll(
                                 ", from `[^`]*`|: enable `.*| \\((for \\w+ starting|not recognized as).*", "");
         };
+    }
+
+    private static String describeSubtypes(Class<?> baseType) {
+        return baseType.getAnnotation(JsonTypeInfo.class).property() + ": must be one of "
+                + Arrays.stream(baseType.getAnnotation(JsonSubTypes.class).value())
+                        .map(JsonSubTypes.Type::name)
+                        .toList();
     }
 
     private static String describeType(Class<?> type) {

@@ -14,6 +14,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** P4: a request is answered within 2 s, as placed within its latency limit or as refused with no effect. */
 record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
@@ -116,10 +117,11 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
     /** Returns whether anything but {@code offload} can have moved the task off {@code source} by {@code untilUs}. */
     private boolean hasOtherCauseToMove(
             TaskTimeline task, Submit submit, HistoryLine offload, Execution source, long untilUs) {
-        return run.isDisrupted(
-                        submit.site(),
-                        source.site(),
-                        new Interval(Math.min(source.endUs(), offload.scheduledUs()), untilUs))
+        Interval causes =
+                new Interval(Math.min(source.endUs(), offload.scheduledUs()) - FaultTimeline.MAX_LEASE_US, untilUs);
+        return task.reservations().stream()
+                        .flatMap(reservation -> streamOutages(submit.site(), reservation))
+                        .anyMatch(outage -> outage.overlaps(causes))
                 || run.getRoundTrips()
                         .hasChanged(
                                 submit.site(),
@@ -137,6 +139,16 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                                                         other.answer().answeredUs(), Interval.NEVER))));
     }
 
+    /** Returns the outages that can take a commitment away from its task. A failover alone cannot. */
+    private Stream<Outage> streamOutages(String origin, Reservation reservation) {
+        Integer machine = reservation.line().machine();
+        return reservation.isHold() || machine == null
+                ? Stream.empty()
+                : Stream.concat(
+                        run.getFaults().listMachineOutages(reservation.site(), machine).stream(),
+                        run.getFaults().listDisconnections(origin, reservation.site()).stream());
+    }
+
     /** A placement after a fault answers no request, but the limit binds it too. */
     private void checkUnrequestedPlacements(TaskTimeline task, Submit submit) {
         for (Reservation hold : task.reservations()) {
@@ -144,16 +156,7 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                     && task.requests().stream()
                             .noneMatch(request ->
                                     hold.site().equals(request.answer().host()))) {
-                checkLatency(
-                        submit,
-                        hold.site(),
-                        new Interval(
-                                task.findExecutionBefore(hold.getStartUs())
-                                                .map(Execution::endUs)
-                                                .filter(endUs -> endUs < hold.getStartUs())
-                                                .orElse(hold.getStartUs())
-                                        - ANSWER_TIMEOUT_US,
-                                hold.getEndUs()));
+                checkLatency(submit, hold.site(), new Interval(hold.getStartUs() - ANSWER_TIMEOUT_US, hold.getEndUs()));
             }
         }
     }

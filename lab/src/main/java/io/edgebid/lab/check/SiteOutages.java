@@ -48,11 +48,14 @@ final class SiteOutages {
             HistoryLine line = faults.get(index);
             if (line.event() instanceof MachineFault fault
                     && fault.site().equals(site.id())
-                    && !(fault instanceof Resume || fault instanceof Restart)) {
+                    && !(fault instanceof Resume)) {
                 for (int machine : listMachines(line, fault)) {
-                    Outage outage = Outage.of(faults, index, later -> isRepair(later, fault, machine));
-                    machineOutages.add(
-                            new MachineOutage(machine, isVoter(line, fault, machine), fault instanceof Kill, outage));
+                    // A restart first kills the process if it is alive.
+                    Outage outage = fault instanceof Restart
+                            ? new Outage(line.scheduledUs(), Outage.getAppliedUs(line), Outage.getAppliedUs(line))
+                            : Outage.of(faults, index, later -> isRepair(later, fault, machine));
+                    boolean isCrash = fault instanceof Kill || fault instanceof Restart;
+                    machineOutages.add(new MachineOutage(machine, isVoter(line, fault, machine), isCrash, outage));
                 }
             }
         }

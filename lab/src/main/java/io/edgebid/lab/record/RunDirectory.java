@@ -1,5 +1,9 @@
 package io.edgebid.lab.record;
 
+import static io.edgebid.node.record.RecordFiles.EXECUTIONS_DIRECTORY;
+import static io.edgebid.node.record.RecordFiles.MESSAGES_DIRECTORY;
+import static io.edgebid.node.record.RecordFiles.REPLICAS_DIRECTORY;
+
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
 import io.edgebid.lab.scenario.City;
@@ -16,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The files of a run record. */
@@ -23,9 +28,6 @@ public record RunDirectory(Path path) {
     private static final String METADATA_FILE = "run.json";
     private static final String HISTORY_FILE = "history.jsonl";
     private static final String LEDGER_DIRECTORY = "ledger";
-    private static final String EXECUTIONS_DIRECTORY = "executions";
-    private static final String REPLICAS_DIRECTORY = "replicas";
-    private static final String MESSAGES_DIRECTORY = "messages";
     private static final String EXTENSION = ".jsonl";
 
     public Path getReportFile() {
@@ -99,7 +101,7 @@ public record RunDirectory(Path path) {
     }
 
     private <T> Map<String, List<T>> readLogsBySite(String directory, String suffixPattern, Class<T> type) {
-        Map<String, List<T>> linesBySite = new LinkedHashMap<>();
+        Map<String, List<T>> linesBySite = new TreeMap<>();
         for (Path file : listLogs(path.resolve(directory))) {
             String site = file.getFileName().toString().replaceFirst(suffixPattern, "");
             linesBySite.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(JsonFiles.readLog(file, type));

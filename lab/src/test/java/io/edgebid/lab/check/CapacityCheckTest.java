@@ -1,0 +1,94 @@
+package io.edgebid.lab.check;
+
+import static io.edgebid.lab.record.RecordBuilder.createPlaced;
+
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Resources;
+import io.edgebid.lab.record.RecordBuilder;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CapacityCheckTest extends CheckerFixture {
+    @Test
+    void acceptsFullMachineWithConfirmedHold() {
+        record.addRun("a", HOST, 0, 0, END_MS, null)
+                .addConfirmedHold("b", HOST, 10, 20)
+                .addRun("b", HOST, 0, 20, END_MS, null);
+        assertNoViolation();
+    }
+
+    @Test
+    void countsHoldsAsUsed() {
+        record.addRun("a", HOST, 0, 0, END_MS, null).addHold("b", HOST, 10, 90).addHold("c", HOST, 20, 90);
+        assertBrokenRules(Rule.OVERCOMMIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2, 1, 1", "0, 1, 101, 1", "1, 1, 1, 41"})
+    void detectsOvercommitOfEachResource(int machine, long slots, long memoryMib, long uplinkMbps) {
+        record.addRun("a", HOST, 0, 0, END_MS, null)
+                .addChange(
+                        HOST,
+                        END_MS,
+                        CapacityChange.Kind.COMMIT,
+                        "r",
+                        "b",
+                        machine,
+                        new Resources(slots, memoryMib, uplinkMbps));
+        assertBrokenRules(Rule.OVERCOMMIT);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void rejectsAnyChangeAfterRelease(CapacityChange.Kind kind) {
+        record.addHold("a", HOST, 10, 20).addChange(HOST, END_MS, kind, "a10", "a", 0, RecordBuilder.DEMAND);
+        assertBrokenRules(Rule.INVALID_LEDGER_CHANGE);
+    }
+
+    @Test
+    void rejectsPartialRelease() {
+        record.addHold("a", HOST, 10, END_MS)
+                .addChange(HOST, 20, CapacityChange.Kind.RELEASE, "a10", "a", 0, new Resources(1, 100, 0));
+        assertBrokenRules(Rule.INVALID_LEDGER_CHANGE);
+    }
+
+    @Test
+    void rejectsUndeclaredMachine() {
+        record.addCommitment("a", HOST, 3, 10, END_MS).addExecution("a", HOST, 3, 10, END_MS, null, 1);
+        assertBrokenRules(Rule.INVALID_LEDGER_CHANGE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100, 900", "0, 101, 900", "0, 100, 899"})
+    void requiresCommitmentOnSameMachineThroughout(int machine, long startMs, long endMs) {
+        record.addCommitment("a", HOST, machine, startMs, endMs)
+                .addExecution("a", HOST, 0, 100, 900, Reason.COMPLETED, 1);
+        assertBrokenRules(Rule.EXECUTION_WITHOUT_COMMITMENT);
+    }
+
+    @Test
+    void rejectsExecutionUnderHold() {
+        record.addHold("a", HOST, 100, 900).addExecution("a", HOST, 0, 100, 900, Reason.COMPLETED, 1);
+        assertBrokenRules(Rule.EXECUTION_WITHOUT_COMMITMENT);
+    }
+
+    @Test
+    void rejectsCommitmentSmallerThanTask() {
+        record.addSubmit(0, "a", createPlaced(5, HOST, true))
+                .addChange(HOST, 1, CapacityChange.Kind.COMMIT, "r", "a", 0, new Resources(1, 99, 10))
+                .addExecution("a", HOST, 0, 2, END_MS, null, 1);
+        assertBrokenRules(Rule.EXECUTION_WITHOUT_COMMITMENT);
+    }
+
+    @Test
+    void requiresForwardingUplinkAtOrigin() {
+        record.addRequest(RecordBuilder.createSubmit(0.0, "a", 10), createPlaced(5, HOST, true))
+                .addRun("a", HOST, 0, 2, END_MS, null);
+        assertBrokenRules(Rule.EXECUTION_WITHOUT_COMMITMENT);
+        record.addCommitment("a", ORIGIN, null, 1, END_MS);
+        assertNoViolation();
+    }
+}

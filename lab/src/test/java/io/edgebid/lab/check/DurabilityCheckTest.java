@@ -1,0 +1,102 @@
+package io.edgebid.lab.check;
+
+import static io.edgebid.lab.record.RecordBuilder.createPlaced;
+
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.node.record.LedgerLine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DurabilityCheckTest extends CheckerFixture {
+    @Test
+    void acceptsPlacementStartedBeforeAnswer() {
+        record.addSubmit(1000, "a", createPlaced(1030, HOST, true))
+                .addConfirmedHold("a", HOST, 1005, 1025)
+                .addRun("a", HOST, 0, 1025, END_MS, null);
+        assertNoViolation();
+    }
+
+    @Test
+    void detectsAnswerBeforeCommitment() {
+        record.addSubmit(1000, "a", createPlaced(1020, HOST, true))
+                .addConfirmedHold("a", HOST, 1005, 1025)
+                .addRun("a", HOST, 0, 1025, END_MS, null);
+        assertBrokenRules(Rule.PLACED_WITHOUT_RESERVATION, Rule.PLACED_WITHOUT_START);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 7, 1030", "0, 8, 1030", "0, 7, 1031"})
+    void requiresStartThatMatchesAnswer(int machine, long fencingToken, long startMs) {
+        record.addSubmit(1000, "a", new Answer(1_030_000L, RequestOutcome.PLACED, HOST, true, null, 0, 7L, 1))
+                .addCommitment("a", HOST, machine, 1025, END_MS)
+                .addExecution("a", HOST, machine, startMs, END_MS, null, fencingToken);
+        assertBrokenRules(Rule.PLACED_WITHOUT_START);
+    }
+
+    @Test
+    void allowsUnstartedPlacementOnlyWithFaultAtEitherSite() {
+        record.addSubmit(1000, "a", createPlaced(2900, HOST, false))
+                .addConfirmedHold("a", HOST, 1005, 3000)
+                .addRun("a", HOST, 0, 3000, END_MS, null)
+                .addCrash(DISTANT, 1, 1010, 9000);
+        assertBrokenRules(Rule.NOT_STARTED_WITHOUT_FAULT);
+        record.addCrash(HOST, 1, 1010, 9000);
+        assertNoViolation();
+    }
+
+    @Test
+    void requiresHoldForUnstartedPlacement() {
+        record.addSubmit(1000, "a", createPlaced(2900, HOST, false))
+                .addRun("a", HOST, 0, 3000, END_MS, null)
+                .addCrash(HOST, 1, 1010, 9000);
+        assertBrokenRules(Rule.PLACED_WITHOUT_RESERVATION);
+    }
+
+    @Test
+    void detectsReplicasThatDisagree() {
+        for (String task : List.of("a", "b")) {
+            record.addLedgerLine(
+                    HOST, new LedgerLine(END_MS * 1000, 1, CapacityChange.Kind.HOLD, task, task, null, 0, 1, 1, 1));
+        }
+        assertBrokenRules(Rule.LEDGER_DIVERGENCE);
+    }
+
+    @Test
+    void detectsLostTaskUnlessFaultIsInForce() {
+        record.addPreload("a", 0, 1000, null).addCrash(ORIGIN, 0, 1000, 9000);
+        assertBrokenRules(Rule.TASK_LOST);
+        record.addCrash(ORIGIN, 1, 20_000, END_MS);
+        assertNoViolation();
+    }
+
+    @Test
+    void excusesMissingTaskOnlyWithoutRoomWithinLimit() {
+        record.addPreload("a", 0, 1000, null);
+        for (int index = 0; index < 10; index++) {
+            assertBrokenRules(Rule.TASK_LOST);
+            record.addRun("other-" + index, index < 5 ? ORIGIN : HOST, index % 3, 2000, END_MS, null);
+        }
+        assertNoViolation();
+    }
+
+    @Test
+    void detectsTaskThatStaysSuspended() {
+        record.addSubmit(0, "a", createPlaced(0, ORIGIN, true))
+                .addCommitment("a", ORIGIN, 0, 0, END_MS)
+                .addExecution("a", ORIGIN, 0, 0, 1000, Reason.SUSPENDED, 1);
+        assertBrokenRules(Rule.TASK_LOST, Rule.CAPACITY_LEAK);
+    }
+
+    @Test
+    void detectsCancellationThatNobodyRequested() {
+        record.addPreload("a", 0, 1000, Reason.COMPLETED);
+        assertNoViolation();
+        record.addPreload("b", 0, 1000, Reason.CANCELLED);
+        assertBrokenRules(Rule.TASK_LOST);
+    }
+}

@@ -1,0 +1,61 @@
+package io.edgebid.lab.check;
+
+import static io.edgebid.lab.record.RecordBuilder.createRefused;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HoldExpiryCheckTest extends CheckerFixture {
+    @Test
+    void acceptsHoldsOfAtMostThreeSeconds() {
+        record.addHold("a", HOST, 1000, 4000).addHold("b", HOST, END_MS - 3000, END_MS);
+        assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4001, END_MS})
+    void detectsOverdueHoldDespiteOneCrash(long endMs) {
+        record.addHold("a", HOST, 1000, endMs).addCrash(HOST, 0, 2000, 9000);
+        assertBrokenRules(Rule.HOLD_OVERDUE);
+    }
+
+    @Test
+    void detectsLateConfirm() {
+        record.addConfirmedHold("a", HOST, 1000, 4001).addRun("a", HOST, 0, 4001, END_MS, null);
+        assertBrokenRules(Rule.HOLD_OVERDUE);
+        record.addSitePause(HOST, 1500, 4000);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @Test
+    void requiresExpiryBeforeAdmissionAfterQuorumLoss() {
+        record.addHold("a", HOST, 1000, 9500).addSitePause(HOST, 1500, 9000).addHold("b", HOST, 9500, 9600);
+        assertNoViolation();
+        record.addSubmit(8000, "c", createRefused(9200)).addHold("c", HOST, 9400, 9450);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @Test
+    void acceptsEntryAppendedBeforeQuorumLoss() {
+        record.addHold("a", HOST, 1000, 9500)
+                .addSitePause(HOST, 1500, 9000)
+                .addSubmit(1490, "b", createRefused(2700))
+                .addHold("b", HOST, 9400, 9500);
+        assertNoViolation();
+    }
+
+    @Test
+    void requiresExpirySoonAfterQuorumReturns() {
+        record.addHold("a", HOST, 1000, 12_001).addSitePause(HOST, 1500, 9000);
+        assertBrokenRules(Rule.HOLD_OVERDUE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"host, 0", "origin, 1", "origin, 0", "origin,"})
+    void detectsCommitmentThatNoExecutionUses(String site, Integer machine) {
+        record.addPreload("a", 0, END_MS, null).addCommitment("a", site, machine, 1000, END_MS);
+        assertBrokenRules(Rule.CAPACITY_LEAK);
+    }
+}

@@ -1,0 +1,108 @@
+package io.edgebid.lab.check;
+
+import static io.edgebid.lab.record.RecordBuilder.createPlaced;
+
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.MachineSelector;
+import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.scenario.WorkloadEvent.Kill;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SingleOwnerCheckTest extends CheckerFixture {
+    @Test
+    void acceptsHandover() {
+        record.addPreload("a", 0, 1000, Reason.SUSPENDED).addRun("a", HOST, 0, 1000, END_MS, null);
+        assertNoViolation();
+    }
+
+    @Test
+    void detectsOverlapBeyondClockError() {
+        record.addPreload("a", 0, 1002, Reason.SUSPENDED)
+                .addRun("a", HOST, 0, 1000, END_MS, null)
+                .setClockErrorMs(1);
+        assertBrokenRules(Rule.OVERLAPPING_EXECUTIONS);
+        record.setClockErrorMs(2);
+        assertNoViolation();
+    }
+
+    @Test
+    void detectsEachOverlapWithinOneSite() {
+        record.addPreload("a", 0, END_MS, null)
+                .addRun("a", ORIGIN, 1, 1000, 1000, null)
+                .addRun("a", ORIGIN, 2, 2000, 3000, null);
+        assertBrokenRules(Rule.OVERLAPPING_EXECUTIONS, Rule.OVERLAPPING_EXECUTIONS);
+    }
+
+    @Test
+    void countsStopWithinOneStepAsWork() {
+        record.addRun("a", HOST, 0, 1100, END_MS, null)
+                .addCommitment("a", ORIGIN, 0, 0, 2000)
+                .addExecution("a", ORIGIN, 0, 0, 1000, null, 1)
+                .addStop("a", 1200, Reason.SUSPENDED);
+        assertBrokenRules(Rule.OVERLAPPING_EXECUTIONS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1201, SUSPENDED", "1200, LEASE_EXPIRED"})
+    void endsExecutionAtLastStep(long stopMs, Reason reason) {
+        record.addPreload("a", 0, 1000, null).addStop("a", stopMs, reason).addRun("a", HOST, 0, 1100, END_MS, null);
+        assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void requiresHigherFencingToken(long fencingToken) {
+        record.addPreload("a", 0, 900, Reason.SUSPENDED)
+                .addCommitment("a", HOST, 0, 1000, END_MS)
+                .addExecution("a", HOST, 0, 1000, END_MS, null, fencingToken);
+        assertBrokenRules(Rule.FENCING_TOKEN_ORDER);
+    }
+
+    @Test
+    void detectsRunAfterAcknowledgedCancelOnly() {
+        record.addPreload("a", 0, 1500, Reason.CANCELLED)
+                .addRequest(new Cancel(900.0, "a", ORIGIN), Answer.of(950_000, RequestOutcome.UNKNOWN, null));
+        assertNoViolation();
+        record.addRequest(new Cancel(1000.0, "a", ORIGIN), Answer.of(1_499_000, RequestOutcome.CANCELLED, null));
+        assertBrokenRules(Rule.RUN_AFTER_CANCELLATION);
+    }
+
+    @Test
+    void excusesRerunOnlyIfWorkerCrashedBeforeCommit() {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addCommitment("a", HOST, 0, 0, 5000)
+                .addExecution("a", HOST, 0, 0, 1000, Reason.COMPLETED, 1)
+                .addRun("a", HOST, 2, 5000, END_MS, null);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+        record.addCrash(HOST, 1, 1001, 9000);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+        record.addFault(new Kill(1001.0, HOST, new MachineSelector.Index(0)), List.of(0), false);
+        assertNoViolation();
+    }
+
+    @Test
+    void rejectsRerunWhenWorkerCrashedAfterCommit() {
+        record.addPreload("a", 0, 1000, Reason.COMPLETED)
+                .addCrash(ORIGIN, 0, 1100, 9000)
+                .addRun("a", ORIGIN, 1, 5000, END_MS, null);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 10000, 6000, 0", "500, 10000, 14000, 1", "4500, 20000, 10000, 1", "900, 1100, 2000, 1"})
+    void excusesRerunOnlyWhilePartitionHidesCompletion(double cutMs, double healMs, long rerunMs, int expectedCount) {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 1000, Reason.COMPLETED)
+                .addPartition(HOST, cutMs, healMs)
+                .addRun("a", ORIGIN, 0, rerunMs, END_MS, null);
+        assertBrokenRules(
+                Collections.nCopies(expectedCount, Rule.RUN_AFTER_COMPLETION).toArray(Rule[]::new));
+    }
+}

@@ -1,0 +1,205 @@
+package io.edgebid.lab.record;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.TaskKind;
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Resources;
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.record.HistoryLine.AppliedFault;
+import io.edgebid.lab.scenario.City;
+import io.edgebid.lab.scenario.City.CityLink;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.MachineSelector;
+import io.edgebid.lab.scenario.WorkloadEvent.Fault;
+import io.edgebid.lab.scenario.WorkloadEvent.Heal;
+import io.edgebid.lab.scenario.WorkloadEvent.Kill;
+import io.edgebid.lab.scenario.WorkloadEvent.Partition;
+import io.edgebid.lab.scenario.WorkloadEvent.Pause;
+import io.edgebid.lab.scenario.WorkloadEvent.Request;
+import io.edgebid.lab.scenario.WorkloadEvent.Restart;
+import io.edgebid.lab.scenario.WorkloadEvent.Resume;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.ExecutionLine;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.node.record.LedgerLine;
+import io.edgebid.node.record.MessageCountLine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Builds records, with times in milliseconds. Each site has three machines with room for two tasks, and uplink for
+ * five. From ORIGIN, HOST is 10 ms away and DISTANT 70 ms, which is over every task's limit.
+ */
+public final class RecordBuilder {
+    public static final String ORIGIN = "origin";
+    public static final String HOST = "host";
+    public static final String DISTANT = "distant";
+    public static final long END_MS = 30_000;
+    public static final Resources DEMAND = new Resources(1, 100, 10);
+    public static final City CITY = new City(
+            "test",
+            Stream.of(ORIGIN, HOST, DISTANT)
+                    .map(id -> CitySite.of(id, null, 50, List.of(new MachineGroup(3, 2, 200))))
+                    .toList(),
+            List.of(new CityLink(ORIGIN, HOST, 9, 2.0), new CityLink(HOST, DISTANT, 60, null)));
+
+    private final List<HistoryLine> history = new ArrayList<>();
+    private final List<List<ExecutionLine>> executionLogs = new ArrayList<>();
+    private final Map<String, List<LedgerLine>> ledgers = new TreeMap<>();
+    private long clockErrorUs;
+
+    public static Submit createSubmit(Double atMs, String task, Integer forwardingMbps) {
+        return new Submit(atMs, task, ORIGIN, TaskKind.CAMERA, "detector", 1, 100, 10, 50, 3_600, null, forwardingMbps);
+    }
+
+    public static Answer createPlaced(long answeredMs, String host, boolean started) {
+        return new Answer(answeredMs * 1000, RequestOutcome.PLACED, host, started, null, null, null, 1);
+    }
+
+    public static Answer createRefused(long answeredMs) {
+        return Answer.of(answeredMs * 1000, RequestOutcome.REFUSED, "no_capacity");
+    }
+
+    public RecordBuilder setClockErrorMs(long errorMs) {
+        clockErrorUs = errorMs * 1000;
+        return this;
+    }
+
+    public RecordBuilder addRequest(Request request, Answer answer) {
+        history.add(HistoryLine.ofRequest(request, Math.round(requireNonNullElse(request.atMs(), 0.0) * 1000), answer));
+        return this;
+    }
+
+    public RecordBuilder addSubmit(double atMs, String task, Answer answer) {
+        return addRequest(createSubmit(atMs, task, null), answer);
+    }
+
+    /** Adds a task that runs at ORIGIN from 0 to {@code endMs}. */
+    public RecordBuilder addPreload(String task, int machine, long endMs, Reason reason) {
+        return addRequest(createSubmit(null, task, null), createPlaced(0, ORIGIN, true))
+                .addRun(task, ORIGIN, machine, 0, endMs, reason);
+    }
+
+    /** Adds a fault that hits {@code machines}, as voters. */
+    public RecordBuilder addFault(Fault fault, Integer... machines) {
+        return addFault(fault, List.of(machines), true);
+    }
+
+    public RecordBuilder addFault(Fault fault, List<Integer> machines, boolean wasVoter) {
+        long timeUs = Math.round(fault.atMs() * 1000);
+        history.add(HistoryLine.ofFault(fault, timeUs, new AppliedFault(timeUs, machines, wasVoter)));
+        return this;
+    }
+
+    public RecordBuilder addCrash(String site, int machine, double startMs, double endMs) {
+        MachineSelector selector = new MachineSelector.Index(machine);
+        addFault(new Kill(startMs, site, selector), machine);
+        return endMs < END_MS ? addFault(new Restart(endMs, site, selector, null), machine) : this;
+    }
+
+    public RecordBuilder addSitePause(String site, double startMs, double endMs) {
+        return addFault(new Pause(startMs, site, MachineSelector.Role.ALL), 0, 1, 2)
+                .addFault(new Resume(endMs, site, MachineSelector.Role.ALL), 0, 1, 2);
+    }
+
+    public RecordBuilder addPartition(String site, double startMs, double endMs) {
+        return addFault(new Partition(startMs, List.of(site), null, null)).addFault(new Heal(endMs));
+    }
+
+    /** Adds an execution and a commitment for the same time. */
+    public RecordBuilder addRun(String task, String site, int machine, long startMs, long endMs, Reason reason) {
+        return addCommitment(task, site, machine, startMs, endMs)
+                .addExecution(task, site, machine, startMs, endMs, reason, startMs + 1);
+    }
+
+    /** A null {@code reason} leaves out the stop line. */
+    public RecordBuilder addExecution(
+            String task, String site, int machine, long startMs, long endMs, Reason reason, long fencingToken) {
+        executionLogs.add(new ArrayList<>(List.of(
+                new ExecutionLine(
+                        startMs * 1000, ExecutionLine.Event.START, task, null, site, machine, fencingToken, null),
+                new ExecutionLine(endMs * 1000, ExecutionLine.Event.STEP, null, null, null, null, null, null))));
+        return reason == null ? this : addStop(task, endMs, reason);
+    }
+
+    /** Appends a stop, and a later step of other tasks, to the log of the last execution. */
+    public RecordBuilder addStop(String task, long timeMs, Reason reason) {
+        executionLogs
+                .getLast()
+                .add(new ExecutionLine(timeMs * 1000, ExecutionLine.Event.STOP, task, null, null, null, null, reason));
+        executionLogs
+                .getLast()
+                .add(new ExecutionLine(END_MS * 1000, ExecutionLine.Event.STEP, null, null, null, null, null, null));
+        return this;
+    }
+
+    public RecordBuilder addCommitment(String task, String site, Integer machine, long startMs, long endMs) {
+        return addReservation(CapacityChange.Kind.COMMIT, task + startMs, task, site, machine, startMs, endMs);
+    }
+
+    /** Adds a hold that is released at {@code endMs}, unless that is END_MS. */
+    public RecordBuilder addHold(String task, String site, long startMs, long endMs) {
+        return addReservation(CapacityChange.Kind.HOLD, task + startMs, task, site, 0, startMs, endMs);
+    }
+
+    /** Adds the hold of the commitment that starts at {@code confirmMs}. */
+    public RecordBuilder addConfirmedHold(String task, String site, long startMs, long confirmMs) {
+        return addReservation(CapacityChange.Kind.HOLD, task + confirmMs, task, site, 0, startMs, END_MS);
+    }
+
+    private RecordBuilder addReservation(
+            CapacityChange.Kind kind, String id, String task, String site, Integer machine, long startMs, long endMs) {
+        Resources amount = machine == null ? new Resources(0, 0, DEMAND.uplinkMbps()) : DEMAND;
+        addChange(site, startMs, kind, id, task, machine, amount);
+        return endMs < END_MS ? addChange(site, endMs, CapacityChange.Kind.RELEASE, id, task, machine, amount) : this;
+    }
+
+    /** The log is ordered by time, then by order of calls. */
+    public RecordBuilder addChange(
+            String site,
+            long timeMs,
+            CapacityChange.Kind kind,
+            String id,
+            String task,
+            Integer machine,
+            Resources amount) {
+        long logIndex = timeMs * 1000 + ledgers.getOrDefault(site, List.of()).size();
+        return addLedgerLine(
+                site,
+                new LedgerLine(
+                        timeMs * 1000,
+                        logIndex,
+                        kind,
+                        id,
+                        task,
+                        null,
+                        machine,
+                        amount.acceleratorSlots(),
+                        amount.memoryMib(),
+                        amount.uplinkMbps()));
+    }
+
+    public RecordBuilder addLedgerLine(String site, LedgerLine line) {
+        ledgers.computeIfAbsent(site, _ -> new ArrayList<>()).add(line);
+        return this;
+    }
+
+    public RunRecord build() {
+        Map<String, List<LedgerLine>> merged = new TreeMap<>();
+        CITY.sites()
+                .forEach(site ->
+                        merged.put(site.id(), RunRecord.mergeReplicas(ledgers.getOrDefault(site.id(), List.of()))));
+        return new RunRecord(
+                CITY,
+                new RunMetadata(9, clockErrorUs, END_MS * 1000),
+                history,
+                executionLogs,
+                merged,
+                Map.of(ORIGIN, List.of(new MessageCountLine(0, 500, 500), new MessageCountLine(20_000_000, 12, 87))));
+    }
+}

@@ -1,0 +1,97 @@
+package io.edgebid.lab.scenario.generator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgebid.lab.scenario.City;
+import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.emulation.LinkModel;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ScenarioGeneratorTest {
+    private final GeneratorSettings settings = Shape.SMALL.createSettings();
+
+    @Test
+    void writesEveryOpAndReadsItBack(@TempDir Path directory) {
+        settings.faults = GeneratorSettings.Faults.SITE;
+        settings.shedFraction = 0.3;
+        settings.cancelFraction = 0.1;
+        Scenario scenario = ScenarioGenerator.generateScenario(settings, 1);
+
+        scenario.write(directory, true);
+
+        assertThat(Scenario.read(directory)).isEqualTo(scenario);
+        assertThat(scenario.timedEvents().stream().map(Object::getClass).distinct())
+                .hasSize(12);
+        assertThatThrownBy(() -> scenario.write(directory, false)).hasMessageContaining("already exists");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void dependsOnlyOnSettingsAndSeed(Shape shape) {
+        GeneratorSettings scaled = shape.createSettings();
+        scaled.scaleToSiteCount(6);
+        Scenario scenario = ScenarioGenerator.generateScenario(scaled, 1);
+        assertThat(scenario)
+                .isEqualTo(ScenarioGenerator.generateScenario(scaled, 1))
+                .isNotEqualTo(ScenarioGenerator.generateScenario(scaled, 2));
+        assertThat(scenario.timedEvents()).hasSize(scaled.requestCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void connectsEverySite(GeneratorSettings.Topology topology) {
+        settings.topology = topology;
+        settings.siteCount = 50;
+        City city = ScenarioGenerator.generateScenario(settings, 1).city();
+        LinkModel links = city.createLinkModel();
+        assertThat(city.sites()).allMatch(site -> links.findRoute("site-000", site.id()) != null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SLOTS, 0.5", "SLOTS, 2", "MEMORY, 1", "UPLINK, 1"})
+    void meetsDemandRatioInScarceResource(GeneratorSettings.ScarceResource resource, double demandRatio) {
+        settings.siteCount = 30;
+        settings.requestCount = 400;
+        settings.offloadFraction = 0;
+        settings.scarceResource = resource;
+        settings.demandRatio = demandRatio;
+        Scenario scenario = ScenarioGenerator.generateScenario(settings, 1);
+
+        double capacity = scenario.city().toDirectory(3).getSites().stream()
+                .mapToDouble(site -> resource.getAmount(site.sumCapacity()))
+                .sum();
+        double preload = scenario.preload().stream()
+                .mapToDouble(task -> resource.getAmount(task.event().getResources()))
+                .sum();
+        double demand = scenario.timedEvents().stream()
+                .mapToDouble(event -> resource.getAmount(((Submit) event).getResources()))
+                .sum();
+        assertThat(demand / (capacity - preload)).isBetween(0.85 * demandRatio, 1.15 * demandRatio);
+    }
+
+    @Test
+    void ordersArrivals() {
+        settings.offloadFraction = 0;
+        settings.arrival = GeneratorSettings.Arrival.LOOSE_FIRST;
+        assertThat(ScenarioGenerator.generateScenario(settings, 1).timedEvents())
+                .extracting(event -> ((Submit) event).latencyLimitMs())
+                .startsWith(150.0)
+                .endsWith(20.0)
+                .isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @Test
+    void rejectsMoreOriginsThanSites() {
+        settings.originCount = 7;
+        assertThatThrownBy(() -> ScenarioGenerator.generateScenario(settings, 1))
+                .hasMessage("origin count must be from 1 to 6, got 7");
+    }
+}
