@@ -22,6 +22,7 @@ public final class Main {
             DemoCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
+            SimulateCommand.class,
             AssembleCommand.class,
             CheckCommand.class,
             ScenarioCommand.class,

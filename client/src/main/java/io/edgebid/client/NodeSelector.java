@@ -5,22 +5,22 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /** Chooses among a site's nodes, by index, from what earlier requests revealed. Confined to one event loop. */
-final class NodeSelector {
-    static final int NONE = -1;
+public final class NodeSelector {
+    public static final int NONE = -1;
     private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final long[] avoidedUntilNanos;
     private final long[] lastSuccessNanos;
     private int preferredIndex;
 
-    NodeSelector(int nodeCount, long nowNanos) {
+    public NodeSelector(int nodeCount, long nowNanos) {
         avoidedUntilNanos = new long[nodeCount];
         Arrays.fill(avoidedUntilNanos, nowNanos);
         lastSuccessNanos = avoidedUntilNanos.clone();
     }
 
     /** Returns the first node from the preferred one that has not failed recently, else any, else {@link #NONE}. */
-    int selectNode(BitSet excluded, long nowNanos) {
+    public int selectNode(BitSet excluded, long nowNanos) {
         int fallback = NONE;
         for (int offset = 0; offset < avoidedUntilNanos.length; offset++) {
             int index = (preferredIndex + offset) % avoidedUntilNanos.length;
@@ -38,7 +38,7 @@ final class NodeSelector {
     }
 
     /** The preference moves on from each follower until it reaches the leader, which saves a forwarding hop. */
-    void recordSuccess(int index, boolean leader, long nowNanos) {
+    public void recordSuccess(int index, boolean leader, long nowNanos) {
         avoidedUntilNanos[index] = nowNanos;
         lastSuccessNanos[index] = nowNanos;
         if (leader) {
@@ -48,12 +48,12 @@ final class NodeSelector {
         }
     }
 
-    void recordFailure(int index, long nowNanos) {
+    public void recordFailure(int index, long nowNanos) {
         avoidedUntilNanos[index] = nowNanos + AVOIDANCE_NANOS;
         dropPreference(index);
     }
 
-    long getLastSuccessNanos(int index) {
+    public long getLastSuccessNanos(int index) {
         return lastSuccessNanos[index];
     }
 

@@ -1,0 +1,138 @@
+package io.edgebid.lab.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RunMetadata;
+import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.scenario.City;
+import io.edgebid.node.runtime.NodeSettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Every node of a city, their network and one client per site. The nodes boot as soon as time advances. */
+public final class SimulatedCity implements RequestSender {
+    private static final long BOOT_TIMEOUT_NANOS = Timing.fromMillis(60_000);
+
+    private final City city;
+    private final Directory directory;
+    private final EventQueue events = new EventQueue();
+    private final List<SimulationListener> listeners = new ArrayList<>();
+    private final RecordCollector collector = new RecordCollector(listeners);
+    private final Map<NodeId, SimulatedNode> nodesById = new LinkedHashMap<>();
+    private final Map<String, SimulatedClient> clientsBySite = new HashMap<>();
+    private final SimulatedNetwork network;
+    private Conditions conditions = Conditions.DEFAULT;
+
+    public SimulatedCity(City city, SimulationSettings settings) {
+        SplittableRandom random = new SplittableRandom(settings.seed());
+        this.city = city;
+        this.directory = city.toDirectory(settings.processesPerSite());
+        this.network = new SimulatedNetwork(this, city.createLinkModel(), random.split());
+        for (Site site : directory.getSites()) {
+            for (int index : site.listNodes()) {
+                NodeSettings nodeSettings =
+                        new NodeSettings(new NodeId(site.id(), index), directory, settings.policy());
+                nodesById.put(nodeSettings.id(), new SimulatedNode(this, nodeSettings, random.split()));
+            }
+            clientsBySite.put(site.id(), new SimulatedClient(events, listNodes(site.id())));
+        }
+    }
+
+    public EventQueue getEvents() {
+        return events;
+    }
+
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public Conditions getConditions() {
+        return conditions;
+    }
+
+    public void setConditions(Conditions conditions) {
+        reportEvent(conditions::toString);
+        this.conditions = conditions;
+    }
+
+    public void addListener(SimulationListener listener) {
+        listeners.add(listener);
+    }
+
+    public SimulatedNode getNode(NodeId id) {
+        return requireNonNull(nodesById.get(id), () -> "unknown node " + id);
+    }
+
+    public List<SimulatedNode> listNodes() {
+        return List.copyOf(nodesById.values());
+    }
+
+    public List<SimulatedNode> listNodes(String site) {
+        return directory.getSite(site).listNodes().stream()
+                .map(index -> getNode(new NodeId(site, index)))
+                .toList();
+    }
+
+    /** Returns a running node that believes that it leads. */
+    public Optional<SimulatedNode> findLeader(String site) {
+        return listNodes(site).stream()
+                .filter(node -> node.isRunning() && node.getStatus().leader())
+                .findFirst();
+    }
+
+    /** Advances time until every node has been ready. */
+    public void runUntilReady() {
+        for (SimulatedNode node : nodesById.values()) {
+            if (!events.runUntil(() -> node.getStatus().ready(), BOOT_TIMEOUT_NANOS)) {
+                throw new IllegalStateException(
+                        "node " + node.getId() + " is not ready after " + Timing.toMillis(BOOT_TIMEOUT_NANOS) + " ms");
+            }
+        }
+    }
+
+    @Override
+    public void sendRequest(String site, ClientRequest request, Consumer<ClientReply> onReply) {
+        requireNonNull(clientsBySite.get(site), () -> "unknown site " + site).sendRequest(request, onReply);
+    }
+
+    /** Sends a request, and advances time until the client returns. */
+    public ClientReply callSite(String site, ClientRequest request) {
+        return events.runUntilResult(onReply -> sendRequest(site, request, onReply));
+    }
+
+    /** Returns the record of a run that ends now. */
+    public RunRecord createRecord(List<HistoryLine> history) {
+        return collector.createRecord(city, new RunMetadata(nodesById.size(), 0, events.getNowUs()), history);
+    }
+
+    /** See {@link SimulationListener#onExternalEvent}. */
+    public void reportEvent(Supplier<String> description) {
+        notifyListeners(listener -> listener.onExternalEvent(description));
+    }
+
+    void notifyListeners(Consumer<SimulationListener> notification) {
+        listeners.forEach(notification);
+    }
+
+    RecordCollector getCollector() {
+        return collector;
+    }
+}

@@ -1,0 +1,83 @@
+package io.edgebid.lab.simulation;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.node.emulation.LinkFaults;
+import io.edgebid.node.emulation.LinkModel;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** Carries frames with the delays and cuts of a {@link LinkModel} and the frame faults of the {@link Conditions}. */
+public final class SimulatedNetwork {
+    private final SimulatedCity city;
+    private final LinkModel links;
+    private final RandomGenerator random;
+    /** A connection delivers in order, so a frame arrives no earlier than the previous one. */
+    private final Map<NodeId, Map<NodeId, Long>> lastArrivalNanosBySender = new HashMap<>();
+
+    private LinkFaults linkFaults = LinkFaults.NONE;
+    private Predicate<Transmission> filter = _ -> true;
+
+    SimulatedNetwork(SimulatedCity city, LinkModel links, RandomGenerator random) {
+        this.city = city;
+        this.links = links;
+        this.random = random;
+    }
+
+    public LinkFaults getLinkFaults() {
+        return linkFaults;
+    }
+
+    /** Frames already in flight still arrive. */
+    public void setLinkFaults(LinkFaults linkFaults) {
+        this.linkFaults = linkFaults;
+        links.setFaults(linkFaults);
+    }
+
+    /** Frames for which {@code filter} returns false are lost. */
+    public void setFilter(Predicate<Transmission> filter) {
+        this.filter = filter;
+    }
+
+    /** Hands the frame to its receiver now, regardless of cuts and the filter. */
+    public void deliverFrame(Transmission transmission) {
+        SimulatedNode receiver = city.getNode(transmission.receiver());
+        reportEnd(transmission, receiver.isAlive());
+        receiver.receiveFrame(transmission);
+    }
+
+    void sendFrame(Transmission transmission) {
+        NodeId sender = transmission.sender();
+        NodeId receiver = transmission.receiver();
+        Conditions conditions = city.getConditions();
+        boolean unreliable = conditions.localFrameFaults() || !transmission.isLocal();
+        if (!filter.test(transmission)
+                || links.isDropped(sender, receiver)
+                || (unreliable && random.nextDouble() < conditions.lossProbability())) {
+            reportEnd(transmission, false);
+            return;
+        }
+        long arrivalNanos = city.getEvents().getNowNanos()
+                + (transmission.isLocal()
+                        ? conditions.drawLocalDelayNanos(random)
+                        : links.drawDelayNanos(sender.site(), receiver.site(), random));
+        if (unreliable && random.nextDouble() < conditions.duplicationProbability()) {
+            deliverAt(arrivalNanos + conditions.drawReorderDelayNanos(random), transmission);
+        }
+        if (unreliable && random.nextDouble() < conditions.reorderProbability()) {
+            deliverAt(arrivalNanos + conditions.drawReorderDelayNanos(random), transmission);
+        } else {
+            Map<NodeId, Long> lastArrivalNanos = lastArrivalNanosBySender.computeIfAbsent(sender, _ -> new HashMap<>());
+            deliverAt(lastArrivalNanos.merge(receiver, arrivalNanos, Math::max), transmission);
+        }
+    }
+
+    private void deliverAt(long arrivalNanos, Transmission transmission) {
+        city.getEvents().scheduleAt(arrivalNanos, () -> deliverFrame(transmission));
+    }
+
+    private void reportEnd(Transmission transmission, boolean delivered) {
+        city.notifyListeners(listener -> listener.onTransmissionEnded(transmission, delivered));
+    }
+}

@@ -1,0 +1,247 @@
+package io.edgebid.lab.simulation;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.platform.Network;
+import io.edgebid.node.platform.Platform;
+import io.edgebid.node.record.RunRecorder;
+import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
+import io.edgebid.node.runtime.Node;
+import io.edgebid.node.runtime.NodeSettings;
+import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.storage.MemoryDisk;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One node: a disk that lasts, and the successive processes that run the production {@link Node} on it. */
+public final class SimulatedNode {
+    private static final NodeStatus DEAD_STATUS = new NodeStatus(false, false, false);
+    private static final long MAX_BOOT_DELAY_NANOS = Timing.fromMillis(500);
+
+    private final SimulatedCity city;
+    private final NodeSettings settings;
+    private final SplittableRandom random;
+    private MemoryDisk disk = new MemoryDisk();
+    private MemoryDisk backup = new MemoryDisk();
+    private long diskStallEndNanos;
+    private NodeProcess process;
+
+    SimulatedNode(SimulatedCity city, NodeSettings settings, SplittableRandom random) {
+        this.city = city;
+        this.settings = settings;
+        this.random = random;
+        // Nodes boot at different moments, so that their periodic timers are out of phase.
+        this.process = new NodeProcess(random.nextLong(MAX_BOOT_DELAY_NANOS));
+    }
+
+    public NodeId getId() {
+        return settings.id();
+    }
+
+    public boolean isAlive() {
+        return !process.loop.isKilled();
+    }
+
+    /** Returns whether the process is alive and not paused. */
+    public boolean isRunning() {
+        return isAlive() && !process.loop.isPaused();
+    }
+
+    /** Returns what the process believes, which is outdated if it is paused or cut off. */
+    public NodeStatus getStatus() {
+        return isAlive() ? process.node.getStatus() : DEAD_STATUS;
+    }
+
+    /** Stops the process after its current task. Its clock keeps counting, and frames and timers queue. */
+    public void pause() {
+        reportEvent("pause");
+        process.loop.setPaused(true);
+    }
+
+    public void resume() {
+        reportEvent("resume");
+        process.loop.setPaused(false);
+    }
+
+    /** Pauses the process in the middle of its current task. Call it from a {@link SimulationListener} of that task. */
+    public void pauseCurrentTask(long durationNanos) {
+        reportEvent("pause inside a task for " + Timing.toMillis(durationNanos) + " ms");
+        process.loop.block(durationNanos);
+    }
+
+    /** Ends the process. Unsynced writes survive in the page cache. */
+    public void kill() {
+        reportEvent("kill");
+        process.exit();
+    }
+
+    /** Ends the process, and drops or tears the unsynced writes. */
+    public void cutPower() {
+        reportEvent("power loss");
+        // No connection is reset, so clients notice only the silence.
+        process.openCalls.clear();
+        process.exit();
+        if (random.nextBoolean()) {
+            disk.dropUnsyncedWrites();
+        } else {
+            disk.tearUnsyncedWrites(random);
+        }
+    }
+
+    /** Stops the process in order, as SIGTERM does. */
+    public void shutDown() {
+        reportEvent("shutdown");
+        NodeProcess stopping = process;
+        stopping.loop.execute(() -> stopping.node.stop(stopping::exit));
+    }
+
+    /** Starts a new process, after killing the current one if it is alive. */
+    public void restart(DiskState diskState) {
+        reportEvent("restart with disk " + diskState);
+        process.exit();
+        disk = switch (diskState) {
+            case INTACT -> disk;
+            case EMPTY -> new MemoryDisk();
+            case STALE -> backup.copyFiles();
+        };
+        process = new NodeProcess(0);
+    }
+
+    /** Saves the disk for a restart with {@link DiskState#STALE}. */
+    public void backUpDisk() {
+        backup = disk.copyFiles();
+    }
+
+    /** Makes every sync in the next {@code durationNanos} block until that time is over. */
+    public void stallDisk(long durationNanos) {
+        reportEvent("disk stall for " + Timing.toMillis(durationNanos) + " ms");
+        diskStallEndNanos = city.getEvents().getNowNanos() + durationNanos;
+    }
+
+    /** Gives the operator's order to recover without a quorum. */
+    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+        Node node = process.node;
+        process.loop.execute(() -> node.forceRecovery(onResult));
+    }
+
+    /** Sends a request to this node alone. {@code onReply} runs at most once, and never inside this call. */
+    public void sendRequest(ClientRequest request, Consumer<ClientReply> onReply) {
+        city.reportEvent(() -> getId() + " request " + MessageTrace.formatMessage(request));
+        Consumer<ClientReply> sendReply = reply -> scheduleAfterLocalDelay(() -> {
+            city.reportEvent(() ->
+                    getId() + " reply to " + request.getIdempotencyKey() + " " + MessageTrace.formatMessage(reply));
+            onReply.accept(reply);
+        });
+        scheduleAfterLocalDelay(() -> process.acceptRequest(request, sendReply));
+    }
+
+    void receiveFrame(Transmission transmission) {
+        Node node = process.node;
+        process.loop.dispatch(() -> node.receive(transmission.sender(), transmission.frame()));
+    }
+
+    private void scheduleAfterLocalDelay(Runnable action) {
+        city.getEvents().schedule(city.getConditions().drawLocalDelayNanos(random), action);
+    }
+
+    private void reportEvent(String description) {
+        city.reportEvent(() -> getId() + " " + description);
+    }
+
+    /** One process lifetime. */
+    private final class NodeProcess implements Network {
+        final VirtualLoop loop = new VirtualLoop(city.getEvents(), random, this::handleFatalError);
+        final Set<Consumer<ClientReply>> openCalls = new LinkedHashSet<>();
+        final Node node;
+
+        NodeProcess(long bootDelayNanos) {
+            disk.setFaultHook(this::handleDiskOperation);
+            RunRecorder recorder = new RunRecorder(
+                    getId().site(),
+                    loop,
+                    clockNanos -> loop.toVirtualNanos(clockNanos) / 1000,
+                    city.getCollector().createSink(getId(), loop));
+            Platform platform = new Platform(loop, this, disk, random.split(), this::handleFatalError);
+            node = new Node(settings, platform, new SimulatedExecutor(), recorder);
+            loop.dispatch(() -> loop.block(bootDelayNanos + 1));
+            loop.execute(node::start);
+        }
+
+        @Override
+        public void send(NodeId destination, Frame frame) {
+            if (loop.isKilled()) {
+                return;
+            }
+            Transmission transmission = new Transmission(getId(), destination, frame);
+            if (destination.equals(getId()) || !(transmission.isLocal() || frame.hasEnvelope())) {
+                throw new IllegalArgumentException(frame.getBodyCase() + " must not be sent to " + destination);
+            }
+            notifyIfAlive(listener -> listener.onSend(transmission, false));
+            loop.emit(() -> city.getNetwork().sendFrame(transmission));
+            notifyIfAlive(listener -> listener.onSend(transmission, true));
+        }
+
+        /** Connections are not simulated: a send never waits for a handshake. */
+        @Override
+        public void keepConnected(Collection<NodeId> nodes) {}
+
+        void acceptRequest(ClientRequest request, Consumer<ClientReply> sendReply) {
+            if (loop.isKilled()) {
+                sendReply.accept(SimulatedClient.CONNECTION_FAILED);
+                return;
+            }
+            openCalls.add(sendReply);
+            loop.dispatch(() -> node.handleRequest(
+                    request,
+                    reply -> loop.emit(() -> {
+                        if (openCalls.remove(sendReply)) {
+                            sendReply.accept(reply);
+                        }
+                    })));
+        }
+
+        void exit() {
+            loop.kill();
+            openCalls.forEach(sendReply -> sendReply.accept(SimulatedClient.CONNECTION_FAILED));
+            openCalls.clear();
+        }
+
+        private void handleDiskOperation(MemoryDisk.Operation operation, boolean completed) throws IOException {
+            notifyIfAlive(listener -> listener.onDiskOperation(getId(), operation, completed));
+            if (loop.isKilled()) {
+                // The task in which a process was killed runs on, and must not change the disk.
+                throw new IOException(getId() + " is dead");
+            }
+            if (!completed
+                    && (operation == MemoryDisk.Operation.SYNC || operation == MemoryDisk.Operation.SYNC_DIRECTORY)) {
+                loop.block(Math.max(
+                        city.getConditions().drawSyncNanos(random), diskStallEndNanos - loop.getVirtualNanos()));
+            }
+        }
+
+        /** Throws from an event of its own, since the Raft library catches what its callbacks throw. */
+        private void handleFatalError(Throwable error) {
+            if (!loop.isKilled()) {
+                exit();
+                city.getEvents().schedule(0, () -> {
+                    throw new IllegalStateException("node " + getId() + " failed: " + error, error);
+                });
+            }
+        }
+
+        private void notifyIfAlive(Consumer<SimulationListener> notification) {
+            if (!loop.isKilled()) {
+                city.notifyListeners(notification);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.edgebid.lab.simulation;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.replay.ReplayTarget;
+import io.edgebid.lab.replay.ScenarioReplay;
+import io.edgebid.lab.replay.SiteReply;
+import io.edgebid.lab.replay.SiteRequest;
+import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.node.emulation.LinkFaults;
+import io.edgebid.node.http.ApiConversions;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Replays a scenario on a {@link SimulatedCity}, with the {@link ScenarioReplay} that also drives real processes. */
+public final class SimulatedReplay implements ReplayTarget {
+    private final SimulatedCity city;
+    private final RequestSender requestSender;
+    private final Runnable onPreloaded;
+
+    /** {@code requestSender} is {@code city}, or a decorator of it. */
+    public SimulatedReplay(SimulatedCity city, RequestSender requestSender, Runnable onPreloaded) {
+        this.onPreloaded = onPreloaded;
+        this.city = city;
+        this.requestSender = requestSender;
+    }
+
+    /** Boots the scenario's city and replays the workload. {@code trace} receives a {@link MessageTrace}. */
+    public static RunRecord simulateScenario(
+            Scenario scenario, SimulationSettings settings, @Nullable Consumer<String> trace) {
+        SimulatedCity city = new SimulatedCity(scenario.city(), settings);
+        if (trace != null) {
+            city.addListener(new MessageTrace(city.getEvents(), trace));
+        }
+        city.runUntilReady();
+        return city.createRecord(new SimulatedReplay(city, city, () -> {}).replayScenario(scenario));
+    }
+
+    /** Advances time to the end of the run and returns its history. */
+    public List<HistoryLine> replayScenario(Scenario scenario) {
+        return city.getEvents().runUntilResult(new ScenarioReplay(scenario, city.getDirectory(), this)::start);
+    }
+
+    @Override
+    public long getTimeUs() {
+        return city.getEvents().getNowUs();
+    }
+
+    @Override
+    public void scheduleAt(long timeUs, Runnable task) {
+        city.getEvents().scheduleAt(timeUs * 1000, task);
+    }
+
+    @Override
+    public void sendRequest(String site, SiteRequest request, String idempotencyKey, Consumer<SiteReply> onReply) {
+        ClientRequest.Builder builder = ClientRequest.newBuilder().setIdempotencyKey(idempotencyKey);
+        switch (request) {
+            case SiteRequest.Submit submit -> builder.setSubmit(ApiConversions.toSubmitTask(submit.submission()));
+            case SiteRequest.Offload offload -> builder.setOffloadTaskId(offload.taskId());
+            case SiteRequest.Shed shed -> builder.setShedTaskCount(shed.taskCount());
+            case SiteRequest.Cancel cancel -> builder.setCancelTaskId(cancel.taskId());
+        }
+        requestSender.sendRequest(site, builder.build(), reply -> onReply.accept(convertReply(reply)));
+    }
+
+    @Override
+    public void findRoles(String site, Consumer<Roles> onRoles) {
+        List<Integer> voters = city.listNodes(site).stream()
+                .filter(node -> node.getStatus().voter())
+                .map(node -> node.getId().index())
+                .toList();
+        onRoles.accept(new Roles(
+                city.findLeader(site).map(node -> node.getId().index()).orElse(null), voters));
+    }
+
+    @Override
+    public void saveDisks(List<NodeId> nodes, Runnable onSaved) {
+        nodes.forEach(id -> city.getNode(id).backUpDisk());
+        onSaved.run();
+    }
+
+    @Override
+    public void prepareTimedEvents(Runnable onPrepared) {
+        onPreloaded.run();
+        onPrepared.run();
+    }
+
+    @Override
+    public void applyProcessFault(ProcessFault fault, List<NodeId> nodes, Runnable onApplied) {
+        for (NodeId id : nodes) {
+            SimulatedNode node = city.getNode(id);
+            switch (fault) {
+                case KILL -> node.kill();
+                case PAUSE -> node.pause();
+                case RESUME -> node.resume();
+                case RESTART_INTACT -> node.restart(DiskState.INTACT);
+                case RESTART_EMPTY -> node.restart(DiskState.EMPTY);
+                case RESTART_STALE -> node.restart(DiskState.STALE);
+            }
+        }
+        onApplied.run();
+    }
+
+    @Override
+    public void applyLinkFaults(LinkFaults faults, Runnable onApplied) {
+        city.getNetwork().setLinkFaults(faults);
+        onApplied.run();
+    }
+
+    private static SiteReply convertReply(ClientReply reply) {
+        return switch (reply.getResultCase()) {
+            case ANSWER -> new SiteReply.Placement(ApiConversions.toPlacementAnswer(reply.getAnswer()));
+            case SHED -> new SiteReply.Shed(ApiConversions.toShedAnswer(reply.getShed()));
+            case TASK -> new SiteReply.Cancellation(ApiConversions.toTaskStatus(reply.getTask()));
+            case ERROR -> new SiteReply.Failure(ApiConversions.toProblem(reply.getError()));
+            case TASKS, SITE, HOLDS, SHED_PLAN, RESULT_NOT_SET ->
+                throw new IllegalStateException("unexpected reply " + reply.getResultCase());
+        };
+    }
+}

@@ -1,0 +1,147 @@
+package io.edgebid.lab.simulation.random;
+
+import static io.edgebid.lab.simulation.MessageTrace.formatMessage;
+
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ListTasks;
+import io.edgebid.core.proto.ResourceView;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.check.RunIndex;
+import io.edgebid.lab.check.TaskTimeline;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.simulation.SimulatedCity;
+import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * After every fault is repaired, requires that each site is whole again, and that its API agrees exactly with what the
+ * workers run and with what clients were told.
+ */
+final class ConvergenceCheck {
+    /** The sites are read one after another, so a task that completes in between makes one reading inconsistent. */
+    private static final int MAX_READING_COUNT = 6;
+
+    private static final long READING_INTERVAL_NANOS = Timing.fromMillis(430);
+    private static final ClientRequest LIST_TASKS = ClientRequest.newBuilder()
+            .setListTasks(ListTasks.getDefaultInstance())
+            .build();
+    private static final ClientRequest GET_SITE =
+            ClientRequest.newBuilder().setGetSite(true).build();
+
+    private final SimulatedCity city;
+    private final List<String> failures = new ArrayList<>();
+    private final Map<String, TaskView> viewsByTaskId = new HashMap<>();
+    private final Map<String, Resources> expectedUsageBySite = new HashMap<>();
+
+    private ConvergenceCheck(SimulatedCity city) {
+        this.city = city;
+    }
+
+    static List<String> findFailures(SimulatedCity city, List<HistoryLine> history) {
+        for (int readingCount = 1; ; readingCount++) {
+            ConvergenceCheck check = new ConvergenceCheck(city);
+            city.getDirectory().getSites().forEach(site -> check.readTasks(site.id()));
+            city.getDirectory().getSites().forEach(site -> check.checkSite(site.id()));
+            RunIndex run = new RunIndex(city.createRecord(history));
+            run.getTasks().forEach(task -> check.checkTask(task, run));
+            if (check.failures.isEmpty() || readingCount == MAX_READING_COUNT) {
+                return check.failures;
+            }
+            city.getEvents().advanceTime(READING_INTERVAL_NANOS);
+        }
+    }
+
+    private void readTasks(String origin) {
+        for (TaskView view : city.callSite(origin, LIST_TASKS).getTasks().getTasksList()) {
+            viewsByTaskId.put(view.getSpec().getId(), view);
+            if (view.getState() == TaskState.TASK_STATE_RUNNING) {
+                expectedUsageBySite.merge(view.getSite(), Resources.of(view.getSpec()), Resources::plus);
+                int forwardingMbps =
+                        view.getSite().equals(origin) ? 0 : view.getSpec().getForwardingMbps();
+                expectedUsageBySite.merge(origin, new Resources(0, 0, forwardingMbps), Resources::plus);
+            }
+        }
+    }
+
+    private void checkSite(String site) {
+        SiteView view = city.callSite(site, GET_SITE).getSite();
+        List<SimulatedNode> nodes = city.listNodes(site);
+        List<Integer> voters = nodes.stream()
+                .filter(node -> node.getStatus().voter())
+                .map(node -> node.getId().index())
+                .toList();
+        if (voters.size() != Site.VOTER_COUNT
+                || !voters.equals(view.getVotersList())
+                || !nodes.stream().allMatch(node -> node.getStatus().ready())) {
+            failures.add("site_recovery: site %s reports {%s}, and its nodes %s"
+                    .formatted(
+                            site,
+                            formatMessage(view),
+                            nodes.stream().map(SimulatedNode::getStatus).toList()));
+        }
+        Resources expected = expectedUsageBySite.getOrDefault(site, Resources.ZERO);
+        ResourceView committed = view.getCommitted();
+        if (!expected.equals(
+                new Resources(committed.getAcceleratorSlots(), committed.getMemoryMib(), committed.getUplinkMbps()))) {
+            failures.add("capacity_view: site %s reports {%s}, but its running tasks need %s"
+                    .formatted(site, formatMessage(view), expected));
+        }
+    }
+
+    private void checkTask(TaskTimeline task, RunIndex run) {
+        TaskView view = viewsByTaskId.get(task.id());
+        List<Execution> running = task.executions().stream()
+                .filter(execution -> execution.stopReason() == null && run.isRunningAtEnd(execution))
+                .toList();
+        if (!matchesExecutions(view, running) || !matchesHistory(view, task)) {
+            failures.add("task_view: the origin reports %s as {%s}, and its executions are %s"
+                    .formatted(task.id(), view == null ? "" : formatMessage(view), task.executions()));
+        }
+    }
+
+    private static boolean matchesExecutions(@Nullable TaskView view, List<Execution> running) {
+        if (view == null || view.getState() != TaskState.TASK_STATE_RUNNING) {
+            return running.isEmpty() && (view == null || view.getSite().isEmpty());
+        }
+        return running.size() == 1
+                && running.getFirst().site().equals(view.getSite())
+                && running.getFirst().machine() == view.getMachine()
+                && running.getFirst().fencingToken() == view.getFencingToken();
+    }
+
+    private static boolean matchesHistory(@Nullable TaskView view, TaskTimeline task) {
+        if (view == null) {
+            return !hasOutcome(task, RequestOutcome.PLACED);
+        }
+        boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED);
+        boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
+        return switch (view.getState()) {
+            case TASK_STATE_COMPLETED ->
+                !cancelled
+                        && task.executions().stream().anyMatch(execution -> execution.stopReason() == Reason.COMPLETED);
+            case TASK_STATE_CANCELLED ->
+                !completed
+                        && task.requests().stream()
+                                .anyMatch(line -> line.event() instanceof Cancel
+                                        && !line.answer().isRefused());
+            case TASK_STATE_RUNNING, TASK_STATE_PENDING, UNRECOGNIZED -> !cancelled && !completed;
+        };
+    }
+
+    private static boolean hasOutcome(TaskTimeline task, RequestOutcome outcome) {
+        return task.requests().stream().anyMatch(line -> line.answer().outcome() == outcome);
+    }
+}

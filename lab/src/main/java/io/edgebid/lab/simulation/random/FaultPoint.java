@@ -1,0 +1,123 @@
+package io.edgebid.lab.simulation.random;
+
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.WorkerCommand;
+import io.edgebid.lab.simulation.Transmission;
+import io.edgebid.node.proto.PeerStatus;
+import io.edgebid.node.proto.RaftEntry;
+import io.edgebid.node.proto.ReplicationMessage;
+import io.edgebid.node.storage.MemoryDisk;
+import java.util.List;
+
+/** A kind of send or disk operation, just before or after which a fault can be applied. */
+enum FaultPoint {
+    ANNOUNCEMENT,
+    BID,
+    DECLINE,
+    AWARD,
+    ACCEPTED_BID,
+    SUSPEND,
+    SUSPENDED_STATUS,
+    CONFIRM,
+    OTHER_STATUS,
+    RELEASE,
+    PROBE,
+    LEASE_REQUEST,
+    LEASE_GRANT,
+    WITNESS_REQUEST,
+    REVOCATION,
+    WITNESS_REPLY,
+    RELAYED_ENVELOPE,
+    FORWARDED_REQUEST,
+    FORWARDED_REPLY,
+    LEADER_NOTICE,
+    WORKER_HEARTBEAT,
+    WORKER_CHANGE,
+    WORKER_START,
+    WORKER_STOP,
+    WORKER_RENEWAL,
+    RAFT_APPEND,
+    RAFT_MEMBERSHIP_CHANGE,
+    RAFT_APPEND_RESPONSE,
+    RAFT_SNAPSHOT,
+    RAFT_ELECTION,
+    GROUP_STATUS,
+    GROUP_FENCE,
+    FILE_WRITE,
+    FILE_SYNC,
+    DIRECTORY_CHANGE,
+    DIRECTORY_SYNC;
+
+    static FaultPoint classifyOperation(MemoryDisk.Operation operation) {
+        return switch (operation) {
+            case WRITE, TRUNCATE -> FILE_WRITE;
+            case SYNC -> FILE_SYNC;
+            case RENAME, DELETE -> DIRECTORY_CHANGE;
+            case SYNC_DIRECTORY -> DIRECTORY_SYNC;
+        };
+    }
+
+    /** An envelope has one point for each of its messages. */
+    static List<FaultPoint> classifySend(Transmission transmission) {
+        Frame frame = transmission.frame();
+        return switch (frame.getBodyCase()) {
+            case ENVELOPE, BODY_NOT_SET ->
+                transmission.listSiteMessages().stream()
+                        .map(FaultPoint::classifyMessage)
+                        .toList();
+            case REPLICATION -> List.of(classifyReplication(transmission.parseReplication()));
+            case RELAYED -> List.of(RELAYED_ENVELOPE);
+            case WORKER_REPORT -> List.of(frame.getWorkerReport().getHeartbeat() ? WORKER_HEARTBEAT : WORKER_CHANGE);
+            case WORKER_COMMAND -> List.of(classifyCommand(frame.getWorkerCommand()));
+            case REQUEST -> List.of(FORWARDED_REQUEST);
+            case REPLY -> List.of(FORWARDED_REPLY);
+            case LEADER_NOTICE -> List.of(LEADER_NOTICE);
+        };
+    }
+
+    private static FaultPoint classifyMessage(SiteMessage message) {
+        return switch (message.getBodyCase()) {
+            case ANNOUNCEMENT -> ANNOUNCEMENT;
+            case BID -> message.getBid().getAccepted() ? ACCEPTED_BID : BID;
+            case DECLINE -> DECLINE;
+            case AWARD -> AWARD;
+            case CONFIRM -> CONFIRM;
+            case SUSPEND -> SUSPEND;
+            case RELEASE -> RELEASE;
+            case STATUS ->
+                message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
+                        ? SUSPENDED_STATUS
+                        : OTHER_STATUS;
+            case PROBE, PROBE_REPLY, BODY_NOT_SET -> PROBE;
+            case LEASE_REQUEST -> LEASE_REQUEST;
+            case LEASE_GRANT -> LEASE_GRANT;
+            case WITNESS_REQUEST -> message.getWitnessRequest().getRevoke() ? REVOCATION : WITNESS_REQUEST;
+            case WITNESS_REPLY -> WITNESS_REPLY;
+        };
+    }
+
+    private static FaultPoint classifyCommand(WorkerCommand command) {
+        if (command.getStopsCount() > 0) {
+            return WORKER_STOP;
+        }
+        return command.getStartsCount() > 0 ? WORKER_START : WORKER_RENEWAL;
+    }
+
+    private static FaultPoint classifyReplication(ReplicationMessage message) {
+        if (message.hasStatus()) {
+            return message.getStatus().getRequest() == PeerStatus.Request.ACCEPT_FENCE ? GROUP_FENCE : GROUP_STATUS;
+        }
+        return switch (message.getRaft().getType()) {
+            case APPEND_REQUEST ->
+                message.getRaft().getEntriesList().stream().anyMatch(RaftEntry::hasMembershipChange)
+                        ? RAFT_MEMBERSHIP_CHANGE
+                        : RAFT_APPEND;
+            case APPEND_SUCCESS, APPEND_FAILURE -> RAFT_APPEND_RESPONSE;
+            case SNAPSHOT_REQUEST, SNAPSHOT_RESPONSE -> RAFT_SNAPSHOT;
+            case PRE_VOTE_REQUEST, PRE_VOTE_RESPONSE, VOTE_REQUEST, VOTE_RESPONSE, TRIGGER_ELECTION, UNRECOGNIZED ->
+                RAFT_ELECTION;
+        };
+    }
+}

@@ -1,0 +1,83 @@
+package io.edgebid.lab.simulation.random;
+
+import static io.edgebid.lab.simulation.random.Draws.drawElement;
+import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.negotiation.NegotiationPolicy.Addressing;
+import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.scenario.City;
+import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.simulation.Conditions;
+import io.edgebid.lab.simulation.MessageTrace;
+import io.edgebid.lab.simulation.SimulatedCity;
+import io.edgebid.lab.simulation.SimulatedReplay;
+import io.edgebid.lab.simulation.SimulationSettings;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one seed.
+ *
+ * @param failures empty if the run passed
+ * @param coverageNames those of {@link Coverage#listAllNames} that the run reached
+ */
+public record RandomRun(long seed, List<String> failures, List<String> coverageNames, RunRecord record) {
+    /** {@code trace} receives a {@link MessageTrace}, which does not change the run. */
+    public static RandomRun simulateSeed(long seed, @Nullable Consumer<String> trace) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int durationMs = drawElement(random, List.of(3000, 8000, 15_000, 30_000));
+        Scenario scenario = RandomScenario.generateScenario(random.split(), durationMs);
+        SimulatedCity city = new SimulatedCity(scenario.city(), drawSettings(random));
+        if (trace != null) {
+            city.addListener(new MessageTrace(city.getEvents(), trace));
+        }
+        city.setConditions(Conditions.createReliable(
+                Timing.fromMillis(drawLogUniform(random, 0.03, 1)), Timing.fromMillis(drawLogUniform(random, 0.1, 8))));
+        Coverage coverage = new Coverage();
+        FaultActions actions = new FaultActions(city, scenario.city().links(), random.split(), coverage);
+        FaultSchedule faults = new FaultSchedule(city, actions, random.split(), coverage);
+        List<String> failures = new ArrayList<>();
+        SimulatedReplay replay =
+                new SimulatedReplay(city, new IdempotencyCheck(city, random.split(), coverage, failures::add), () -> {
+                    city.addListener(coverage);
+                    city.addListener(faults);
+                    faults.start(Timing.fromMillis(durationMs));
+                });
+        List<HistoryLine> history = new ArrayList<>();
+        try {
+            city.runUntilReady();
+            history.addAll(replay.replayScenario(scenario));
+            history.addAll(actions.getHistory());
+            RunRecord record = city.createRecord(history);
+            Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
+            failures.addAll(ConvergenceCheck.findFailures(city, history));
+            return new RandomRun(seed, failures, coverage.listReachedNames(), record);
+        } catch (RuntimeException e) {
+            StringWriter stackTrace = new StringWriter();
+            e.printStackTrace(new PrintWriter(stackTrace));
+            failures.add("exception at " + city.getEvents().getNowUs() + " us: " + stackTrace);
+            return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(actions.getHistory()));
+        }
+    }
+
+    private static SimulationSettings drawSettings(RandomGenerator random) {
+        NegotiationPolicy policy = new NegotiationPolicy(
+                random.nextInt(4) == 0 ? drawElement(random, List.of(Addressing.values())) : Addressing.SPLIT,
+                random.nextInt(1, 3),
+                random.nextInt(1, 4),
+                drawElement(random, List.of(-1.0, -1.0, 0.5, 2.0)),
+                drawElement(random, List.of(0.0, NegotiationPolicy.DEFAULT.steering())),
+                random.nextBoolean());
+        return new SimulationSettings(random.nextLong(), random.nextInt(5) == 0 ? 3 : City.PROCESS_PER_MACHINE, policy);
+    }
+}
