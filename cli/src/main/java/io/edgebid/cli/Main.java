@@ -20,6 +20,7 @@ public final class Main {
     /** In the order of the help text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
+            NodeCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             SimulateCommand.class,

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real {@link Network}: one mutually authenticated TLS connection per pair of nodes, used in both directions. */
@@ -94,10 +95,15 @@ public final class Transport implements Network {
         }
     }
 
+    /** Also keeps the nodes of this site, so that an election does not wait for a handshake between followers. */
     @Override
     public void keepConnected(Collection<NodeId> nodes) {
-        dialScheduler.setKeptPeers(
-                nodes.stream().map(this::findPeer).filter(Objects::nonNull).toList());
+        Stream<NodeId> siteNodes =
+                addresses.keySet().stream().filter(id -> id.site().equals(self.site()));
+        dialScheduler.setKeptPeers(Stream.concat(siteNodes, nodes.stream())
+                .map(this::findPeer)
+                .filter(Objects::nonNull)
+                .toList());
     }
 
     public ConnectionStatus getConnectionStatus() {

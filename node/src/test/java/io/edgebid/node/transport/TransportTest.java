@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TransportTest {
@@ -135,13 +137,15 @@ class TransportTest {
         restarted.expectFrame(A0, createEnvelope(2));
     }
 
-    @Test
-    void redialsAKeptPeerWithNothingToSend() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void redialsKeptAndInSitePeersWithNothingToSend(boolean inSite) throws Exception {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             listener.setSoTimeout(TestNetwork.TIMEOUT_SECONDS * 1000);
-            network.addresses.put(A1, InetSocketAddress.createUnresolved("localhost", listener.getLocalPort()));
+            network.addresses.put(
+                    inSite ? A1 : B0, InetSocketAddress.createUnresolved("localhost", listener.getLocalPort()));
 
-            a0.loop.execute(() -> a0.transport.keepConnected(List.of(A1)));
+            a0.loop.execute(() -> a0.transport.keepConnected(List.of(B0)));
 
             for (int attempt = 0; attempt < 3; attempt++) {
                 try (Socket accepted = listener.accept()) {

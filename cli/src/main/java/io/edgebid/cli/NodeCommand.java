@@ -1,0 +1,54 @@
+package io.edgebid.cli;
+
+import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.server.NodeServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one node until a signal or a fatal error ends the process. */
+@Command(
+        name = "node",
+        description = "Runs one machine of a site, until SIGTERM.",
+        footer = "%nExample:%n  edgebid node --config /etc/edgebid/node.json")
+final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's JSON configuration.")
+    private Path configFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeServer server = new NodeServer(ResolvedConfig.load(configFile), NodeCommand::haltProcess);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
+        server.start();
+        new CountDownLatch(1).await();
+        return ExitCodes.SUCCESS;
+    }
+
+    private static void stopServer(NodeServer server) {
+        try {
+            server.stop();
+        } catch (IOException | InterruptedException e) {
+            haltProcess(e);
+        }
+    }
+
+    /** Skips the shutdown hook: a node whose state is in doubt must send nothing more. */
+    private static void haltProcess(Throwable error) {
+        try {
+            boolean causedByIo = Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(IOException.class::isInstance);
+            System.err.println("edgebid: the node stopped: " + (causedByIo ? error.getMessage() : error));
+            // Anything else is a defect, and its trace cannot be had again.
+            if (!causedByIo) {
+                error.printStackTrace(System.err);
+            }
+        } finally {
+            Runtime.getRuntime().halt(ExitCodes.FAILURE);
+        }
+    }
+}
