@@ -7,7 +7,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cancel",
-        description = "Stop a task permanently and release its capacity.",
+        description = "Stops a task permanently and releases its capacity.",
         footer = {"%nExample:", "  edgebid cancel gate-7 --dir runs/city --site site-000"})
 final class CancelCommand extends IdempotentCommand {
     @Parameters(paramLabel = "TASK", description = "Task id.")

@@ -16,6 +16,12 @@ final class ErrorReporter {
 
     static int reportUsageError(ParameterException exception) {
         CommandLine command = exception.getCommandLine();
+        // Picocli has no subclass for a missing subcommand.
+        if (exception.getClass() == ParameterException.class
+                && !command.getSubcommands().isEmpty()) {
+            command.usage(command.getErr());
+            return ExitCodes.INVALID_INPUT;
+        }
         String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
         printError(command, message + " (see '" + command.getCommandSpec().qualifiedName() + " --help')");
         UnmatchedArgumentException.printSuggestions(exception, command.getErr());
@@ -44,6 +50,8 @@ final class ErrorReporter {
 
     private static String describeFailure(Throwable failure) {
         return switch (failure) {
+            case ApiException remote ->
+                ResultFormatter.escapeControlCharacters(remote.getProblem().detail());
             case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
             // Its message is only the path; the class name has the cause.
             case FileSystemException other when other.getReason() == null -> other.toString();
@@ -52,6 +60,6 @@ final class ErrorReporter {
     }
 
     static void printError(CommandLine command, String message) {
-        command.getErr().println("edgebid: " + ResultFormatter.escapeControlCharacters(message));
+        command.getErr().println("edgebid: " + message);
     }
 }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "offload",
-        description = "Move a task off the site where it runs. If refused, it keeps running there.",
+        description = "Moves a task off the site where it runs. If refused, it keeps running there.",
         footer = {"%nExample:", "  edgebid offload gate-7 --dir runs/city --site site-000"})
 final class OffloadCommand extends IdempotentCommand {
     @Parameters(paramLabel = "TASK", description = "Task id.")

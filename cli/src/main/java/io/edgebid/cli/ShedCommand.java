@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "shed",
         description = {
-            "Move a number of tasks, chosen by the site, to other sites.",
+            "Moves a number of tasks, chosen by the site, to other sites.",
             "Exits with 3 if fewer were placed."
         },
         footer = {"%nExample:", "  edgebid shed 20 --dir runs/city --site site-000"})

@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "site",
-        description = "Repair what a site cannot heal by itself.",
+        description = "Repairs what a site cannot heal by itself.",
         subcommands = {SiteCommand.Recover.class, SiteCommand.Remove.class},
         footer = {"%nExamples:", SiteCommand.Recover.EXAMPLE, SiteCommand.Remove.EXAMPLE})
 final class SiteCommand {
@@ -22,7 +22,7 @@ final class SiteCommand {
     @Command(
             name = "recover",
             description = {
-                "Restore a site that has lost its quorum and a voter machine, from the nodes that remain.",
+                "Restores a site that has lost its quorum and a voter machine, from the nodes that remain.",
                 Recover.RISK
             },
             footer = {"%nExample:", Recover.EXAMPLE})
@@ -45,7 +45,7 @@ final class SiteCommand {
     @Command(
             name = "remove",
             description = {
-                "Tell a site that another site is permanently stopped, so that it no longer waits for it.",
+                "Tells a site that another site is permanently stopped, so that it no longer waits for it.",
                 Remove.RISK
             },
             footer = {"%nExample:", Remove.EXAMPLE})

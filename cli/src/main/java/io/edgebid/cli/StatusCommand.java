@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "status",
         description = {
-            "Show a city, a site or a task.",
+            "Shows a city, a site or a task.",
             "With --dir alone, shows every site, and exits with 1 if one does not answer."
         },
         footer = {

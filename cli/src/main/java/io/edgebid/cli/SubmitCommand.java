@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "submit",
-        description = "Submit a task. It runs at this site if it fits, else at a site within its latency limit.",
+        description = "Submits a task. It runs here if it fits, else at a site within its latency limit.",
         footer = {
             "%nExample:",
             "  edgebid submit gate-7 --dir runs/city --site site-000 --kind camera --model detector-s \\",

@@ -198,6 +198,12 @@ class ClientCommandTest implements NodeService {
         assertThat(recoveryRequested).isFalse();
     }
 
+    @Test
+    void listsSubcommandsWhenNoneIsGiven() {
+        assertThat(runCommand("site")).isEqualTo(2);
+        assertThat(errorOutput.toString()).contains("Commands:", "recover", "remove");
+    }
+
     @Override
     public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
         requests.add(request);
