@@ -27,8 +27,8 @@ import java.util.function.Consumer;
  * otherwise pay for class loading, Jackson's introspection and interpreted code (journal/http-server.md).
  */
 final class WarmUp implements NodeService {
-    /** Above the 200 invocations at which HotSpot compiles a method, which it checks at every 128th. */
-    private static final int OFFLOAD_COUNT = 300;
+    /** Enough for C1 to compile the request path. */
+    private static final int OFFLOAD_COUNT = 1_000;
 
     private static final Answer PLACED = Answer.newBuilder()
             .setOutcome(Outcome.OUTCOME_PLACED)
