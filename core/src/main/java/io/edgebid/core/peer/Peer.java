@@ -5,6 +5,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.SiteEnvelope;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Another site, as this site's leader knows it. Nothing here is durable. */
 public final class Peer {
@@ -15,7 +16,7 @@ public final class Peer {
 
     private final Site site;
     private final RttEstimator rtt = new RttEstimator();
-    private final LoadEstimate load;
+    private @Nullable LoadEstimate load;
     private List<Integer> voters;
     private int leader;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
@@ -25,7 +26,7 @@ public final class Peer {
 
     Peer(Site site) {
         this.site = site;
-        this.load = new LoadEstimate(site);
+
         this.voters = site.listInitialVoters();
         this.leader = voters.getFirst();
     }
@@ -43,6 +44,10 @@ public final class Peer {
     }
 
     public LoadEstimate getLoad() {
+        // Most sites of a large city are only ever probed.
+        if (load == null) {
+            load = new LoadEstimate(site);
+        }
         return load;
     }
 
@@ -106,7 +111,7 @@ public final class Peer {
             setRoute(envelope.getLeader(), envelope.getVotersList());
         }
         if (envelope.hasReport() && sent.equals(latestTime)) {
-            load.setReport(envelope.getReport(), nowNanos);
+            getLoad().setReport(envelope.getReport(), nowNanos);
         }
         return newer;
     }

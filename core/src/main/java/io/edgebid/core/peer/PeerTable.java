@@ -13,12 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The sites that this leader has dealt with, and the bounded set among them that it may announce to. */
 public final class PeerTable {
     static final int MAX_CANDIDATE_COUNT = 128;
 
+    private static final long CONTACT_LIFETIME = Timing.fromMillis(2000);
     private static final long MAX_QUEUEING_DELAY = Timing.fromMillis(150);
 
     private final LeaderContext context;
@@ -39,8 +39,8 @@ public final class PeerTable {
                 }
             }
         }
-        if (candidates.isEmpty()) {
-            chooseCandidates();
+        if (!isSurveyRequired()) {
+            setCandidates(listOtherSiteIds().stream().map(this::getPeer).toList());
         }
     }
 
@@ -76,9 +76,12 @@ public final class PeerTable {
         return peer.getSilenceNanos(context.getNowNanos()) > getReplyTimeout(peer);
     }
 
+    /** Describes the candidates, and the other sites that are in contact with this one. */
     public List<PeerSummary> summarize() {
         Set<Peer> candidateSet = new HashSet<>(candidates);
         return peersById.values().stream()
+                .filter(peer -> candidateSet.contains(peer)
+                        || (!candidates.isEmpty() && context.getAge(peer.getReceiptNanos()) < CONTACT_LIFETIME))
                 .map(peer -> PeerSummary.newBuilder()
                         .setSite(peer.getId())
                         .setLeader(peer.getLeader())
@@ -89,26 +92,30 @@ public final class PeerTable {
                 .toList();
     }
 
+    /** Returns whether the city is too large for every site to be a candidate. */
+    boolean isSurveyRequired() {
+        return context.getDirectory().getSites().size() - 1 > MAX_CANDIDATE_COUNT;
+    }
+
+    List<String> listOtherSiteIds() {
+        return context.getDirectory().getSites().stream()
+                .map(Site::id)
+                .filter(siteId -> !context.isLocal(siteId))
+                .toList();
+    }
+
+    void setCandidates(List<Peer> newCandidates) {
+        candidates.clear();
+        candidates.addAll(newCandidates);
+        // Otherwise all sites would probe the same few at a time.
+        Collections.shuffle(candidates, context.getRandom());
+    }
+
     Collection<Peer> getPeers() {
         return peersById.values();
     }
 
     void addQueueingDelay(long delayNanos) {
         queueingDelayNanos += (Math.clamp(delayNanos, 0, MAX_QUEUEING_DELAY) - queueingDelayNanos) / 8;
-    }
-
-    /** Fills up to half of the set from this site's district, and the rest at random. */
-    private void chooseCandidates() {
-        List<Site> sites = new ArrayList<>(context.getDirectory().getSites());
-        sites.removeIf(site -> context.isLocal(site.id()));
-        Collections.shuffle(sites, context.getRandom());
-        String district = context.getSite().district();
-        Stream<Site> neighbors =
-                sites.stream().filter(site -> site.district().equals(district)).limit(MAX_CANDIDATE_COUNT / 2);
-        Stream.concat(neighbors, sites.stream())
-                .map(Site::id)
-                .distinct()
-                .limit(MAX_CANDIDATE_COUNT)
-                .forEach(siteId -> candidates.add(getPeer(siteId)));
     }
 }

@@ -26,6 +26,7 @@ public final class Prober {
 
     private final LeaderContext context;
     private final PeerTable peers;
+    private final CandidateSurvey survey;
     private final Map<Peer, List<Runnable>> sampleListeners = new HashMap<>();
     private Set<Peer> neighbors = Set.of();
     private long neighborsNanos = Timing.NEVER;
@@ -34,6 +35,7 @@ public final class Prober {
     public Prober(LeaderContext context, PeerTable peers) {
         this.context = context;
         this.peers = peers;
+        this.survey = new CandidateSurvey(context, peers);
     }
 
     /** Tells every known site about this leader, so that it resends what the previous one left unanswered. */
@@ -46,6 +48,9 @@ public final class Prober {
     }
 
     public void tick() {
+        if (peers.isSurveyRequired()) {
+            survey.tick(this::sendProbe);
+        }
         List<Peer> candidates = peers.getCandidates();
         if (context.getAge(neighborsNanos) >= WATCHED_INTERVAL) {
             neighborsNanos = context.getNowNanos();
@@ -83,6 +88,9 @@ public final class Prober {
 
     /** Returns whether every candidate is measured, optionally ignoring those that do not reply. */
     public boolean isSettled(boolean ignoreSilent) {
+        if (peers.isSurveyRequired() && peers.getCandidates().isEmpty()) {
+            return false;
+        }
         return peers.getCandidates().stream()
                 .allMatch(peer -> peer.getRtt().isSettled() || (ignoreSilent && peers.isSilent(peer)));
     }

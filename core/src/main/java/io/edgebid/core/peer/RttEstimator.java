@@ -73,6 +73,11 @@ public final class RttEstimator {
         return isMeasured() && (upperBound - minimum <= NOISE || sampleCount >= SETTLED_SAMPLE_COUNT);
     }
 
+    /** Returns the lowest recent sample, which needs no full window; {@code Long.MAX_VALUE} if there is none. */
+    long getRecentMinimumNanos() {
+        return recent.isEmpty() ? Long.MAX_VALUE : recent.getFirst().rttNanos();
+    }
+
     int getOutlierCount() {
         return outliers.size();
     }
