@@ -48,9 +48,13 @@ public record Scenario(City city, List<PinnedSubmit> preload, List<WorkloadEvent
             throw new InvalidInputException(
                     directory, "has both " + WORKLOAD_FILE + " and " + COMPRESSED_WORKLOAD_FILE + "; remove one");
         }
-        JsonFiles.forEachLine(
-                Files.exists(compressedFile) ? compressedFile : plainFile, WorkloadEvent.class, builder::addEvent);
-        return builder.build();
+        Path file = Files.exists(compressedFile) ? compressedFile : plainFile;
+        JsonFiles.forEachLine(file, WorkloadEvent.class, builder::addEvent);
+        Scenario scenario = builder.build();
+        if (scenario.preload.isEmpty() && scenario.timedEvents.isEmpty()) {
+            throw new InvalidInputException(file, "has no events");
+        }
+        return scenario;
     }
 
     /** Writes both files, unless {@code directory} already holds one of them. */

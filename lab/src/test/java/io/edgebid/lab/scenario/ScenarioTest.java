@@ -61,8 +61,13 @@ class ScenarioTest {
     }
 
     @Test
+    void rejectsEmptyWorkload() {
+        assertThatThrownBy(() -> readScenario(CITY, "\n")).hasMessageEndingWith("workload.jsonl: has no events");
+    }
+
+    @Test
     void assignsMachinesToProcesses() throws IOException {
-        City city = readScenario(CITY, "").city();
+        City city = readScenario(CITY, SUBMIT.formatted("x", 1)).city();
         assertThat(city.toDirectory(3).getSite("a").machines())
                 .extracting(Machine::node)
                 .containsExactly(0, 1, 2, 0, 1);
