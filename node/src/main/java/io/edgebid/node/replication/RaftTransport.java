@@ -64,11 +64,8 @@ final class RaftTransport implements Transport {
         if (packet.getType() == RaftPacket.Type.PRE_VOTE_RESPONSE && packet.getTerm() > state.term() + 1) {
             node.toFollower(packet.getTerm());
         }
-        RaftPacket corrected = switch (packet.getType()) {
-            case APPEND_FAILURE -> rewindNextIndex(state, sender, packet);
-            case SNAPSHOT_REQUEST -> replaceObsoleteSnapshot(state, packet);
-            default -> packet;
-        };
+        RaftPacket corrected =
+                packet.getType() == RaftPacket.Type.APPEND_FAILURE ? rewindNextIndex(state, sender, packet) : packet;
         node.handle(PacketCodec.decodeMessage(sender, corrected, nowNanos));
     }
 
@@ -83,12 +80,5 @@ final class RaftTransport implements Transport {
         follower.nextIndex(
                 Math.min(follower.nextIndex(), Math.max(failure.getCommitIndex(), follower.matchIndex()) + 2));
         return failure.toBuilder().setLogIndex(follower.nextIndex()).build();
-    }
-
-    /** MicroRaft never answers a snapshot below its commit index. It answers an empty append with that index. */
-    private static RaftPacket replaceObsoleteSnapshot(RaftState state, RaftPacket request) {
-        return request.getLogIndex() < state.commitIndex()
-                ? request.toBuilder().setType(RaftPacket.Type.APPEND_REQUEST).build()
-                : request;
     }
 }

@@ -53,6 +53,28 @@ class SiteLogFaultTest {
         }
     }
 
+    @Test
+    void electsLeaderAmongAnyTwoVotersAfterNetworkFaults() {
+        generateSeeds().forEach(seed -> {
+            site = new SimulatedSite(seed, 3, 16);
+            random = site.random;
+            site.runUntil(1000, site::hasAllVoters);
+            generateLoad(200 * MILLISECOND);
+            site.lossRate = 0.4;
+            for (int step = 0; step < 20; step++) {
+                site.blockedLinks.clear();
+                site.isolateNode(random.nextInt(3));
+                site.runFor(random.nextInt(1000));
+            }
+            site.blockedLinks.clear();
+            site.lossRate = 0;
+            site.nodes.get(random.nextInt(3)).crash();
+            site.runFor(2000);
+            assertThat(site.findLeader()).as("leader with seed %d", seed).isPresent();
+            site.commitEntries(1, 0);
+        });
+    }
+
     private void generateLoad(long maxGapNanos) {
         for (SimulatedNode node : site.nodes) {
             // One request stays free for commitEntries.

@@ -128,6 +128,63 @@ class VoterRestartTest {
         }
     }
 
+    /** Stops when node 3, the replacement for the isolated node 2, is saving the log that it received as a learner. */
+    private void startReplacement() {
+        site.nodes.subList(4, 6).forEach(SimulatedNode::crash);
+        site.isolateNode(2);
+        site.nodes.get(3).syncNanos = 50 * SimulatedSite.MILLISECOND;
+        site.runUntil(7000, () -> site.nodes.get(3).replica.entryCount == 10);
+    }
+
+    /** Restarts nodes 0 to 3, and checks that they wait for the only one with the last committed entry. */
+    private void assertRecoveryWaitsFor(int requiredNode, int emptyDiskNode) {
+        assertEntryCount(10);
+        site.nodes.forEach(SimulatedNode::crash);
+        site.runFor(1000);
+        site.blockedLinks.clear();
+        IntStream.range(0, 4).filter(node -> node != requiredNode).forEach(site::restartNode);
+        site.restartNode(emptyDiskNode, new MemoryDisk());
+        assertNoLeaderIsElected();
+        site.restartNode(requiredNode);
+        assertEntryCount(11);
+    }
+
+    @Test
+    void waitsForLearnerWhosePromotionMayHaveCommitted() {
+        startReplacement();
+        site.nodes.get(1).syncNanos = 100 * SimulatedSite.MILLISECOND;
+        site.runUntil(1000, () -> site.nodes.get(1).getBusyNanos() > 0);
+        site.isolateNode(1);
+        assertRecoveryWaitsFor(3, 0);
+    }
+
+    @Test
+    void waitsForVoterWhoseRemovalMayNotHaveCommitted() {
+        startReplacement();
+        site.isolateNode(3);
+        site.blockedLinks.add(List.of(0, 1));
+        site.runFor(100);
+        site.blockedLinks.clear();
+        site.isolateNode(0);
+        site.isolateNode(3);
+        site.runFor(1000);
+        assertRecoveryWaitsFor(2, 1);
+    }
+
+    @Test
+    void waitsForFounderOfGroupThatMayHaveCommitted() {
+        startReplacement();
+        site.isolateNode(1);
+        site.runFor(200);
+        site.blockedLinks.clear();
+        IntStream.range(1, 4).forEach(site::restartNode);
+        site.restartNode(0, new MemoryDisk());
+        site.nodes.get(3).syncNanos = 50 * SimulatedSite.MILLISECOND;
+        site.runUntil(3000, () -> site.nodes.get(3).replica.entryCount == 10);
+        site.nodes.subList(1, 3).forEach(SimulatedNode::crash);
+        assertRecoveryWaitsFor(3, 0);
+    }
+
     @Test
     void doesNotBootstrapAgainWhileStandbyKnowsOfCommit() {
         for (int node = 0; node < 3; node++) {
