@@ -29,7 +29,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
                 if (request.event() instanceof Cancel
                         && request.answer().isDefinite()
                         && !request.answer().isRefused()) {
-                    checkCancellation(task, requireNonNull(request.answer().answeredUs()));
+                    checkCancellation(task, request);
                 }
             }
         }
@@ -67,15 +67,32 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         }
     }
 
-    private void checkCancellation(TaskTimeline task, long answeredUs) {
+    private void checkCancellation(TaskTimeline task, HistoryLine cancel) {
+        long answeredUs = requireNonNull(cancel.answer().answeredUs());
         for (Execution execution : task.executions()) {
-            if (execution.endUs() > answeredUs + run.getClockErrorUs()) {
+            if (execution.endUs() > computeStopDeadlineUs(cancel, answeredUs, execution) + run.getClockErrorUs()) {
                 reportViolation(
                         Rule.RUN_AFTER_CANCELLATION,
                         execution,
                         "until " + execution.endUs() + " us, but its cancel was answered at " + answeredUs + " us");
             }
         }
+    }
+
+    /**
+     * A cancelled task has stopped when the answer arrives. Only if a fault kept the stop from its worker may the answer
+     * name the host instead, and the stop is then due once the path to that worker has been open for long enough.
+     */
+    private long computeStopDeadlineUs(HistoryLine cancel, long answeredUs, Execution execution) {
+        String origin = ((Cancel) cancel.event()).site();
+        if (!execution.site().equals(cancel.answer().host())
+                || !run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs))) {
+            return answeredUs;
+        }
+        List<Outage> outages = new ArrayList<>(run.getFaults().listDisconnections(origin, execution.site()));
+        outages.addAll(run.getFaults().listMachineOutages(execution.site(), execution.machine()));
+        outages.sort(Comparator.comparingLong(Outage::scheduledUs));
+        return Outage.extendDeadline(answeredUs, MAX_DELIVERY_US, outages);
     }
 
     private void checkCompletion(TaskTimeline task) {

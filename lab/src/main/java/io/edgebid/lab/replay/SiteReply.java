@@ -24,9 +24,9 @@ public sealed interface SiteReply {
             case Placement(PlacementAnswer answer) -> HistoryLine.Answer.of(answeredUs, answer);
             case Shed _ -> HistoryLine.Answer.of(answeredUs, RequestOutcome.OK, null);
             case Cancellation(TaskStatus status) -> {
-                boolean completed = status.state() == TaskState.COMPLETED;
-                yield HistoryLine.Answer.of(
-                        answeredUs, completed ? RequestOutcome.COMPLETED : RequestOutcome.CANCELLED, null);
+                RequestOutcome outcome =
+                        status.state() == TaskState.COMPLETED ? RequestOutcome.COMPLETED : RequestOutcome.CANCELLED;
+                yield new HistoryLine.Answer(answeredUs, outcome, status.site(), null, null, null, null, null);
             }
             case Failure(Problem problem) -> {
                 // Only a client error is certain to have changed nothing.

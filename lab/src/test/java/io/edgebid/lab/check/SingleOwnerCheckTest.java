@@ -74,6 +74,20 @@ class SingleOwnerCheckTest extends CheckerFixture {
         assertBrokenRules(Rule.RUN_AFTER_CANCELLATION);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 900, 6000, 0", "false, 900, 6000, 1", "true, 900, 8100, 1", "true, 2500, 6000, 1"})
+    void allowsLateStopOnlyIfCancelNamesDisconnectedHost(
+            boolean namesHost, double cutMs, long stopMs, int expectedCount) {
+        Answer answer =
+                new Answer(2_200_000L, RequestOutcome.CANCELLED, namesHost ? HOST : null, null, null, null, null, null);
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, stopMs, Reason.CANCELLED)
+                .addPartition(HOST, cutMs, 5000)
+                .addRequest(new Cancel(1000.0, "a", ORIGIN), answer);
+        assertBrokenRules(
+                Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
+    }
+
     @Test
     void excusesRerunOnlyIfWorkerCrashedBeforeCommit() {
         record.addSubmit(0, "a", createPlaced(0, HOST, true))
