@@ -44,8 +44,8 @@ public final class SimulatedCity implements RequestSender {
         this.network = new SimulatedNetwork(this, city.createLinkModel(), random.split());
         for (Site site : directory.getSites()) {
             for (int index : site.listNodes()) {
-                NodeSettings nodeSettings =
-                        new NodeSettings(new NodeId(site.id(), index), directory, settings.policy());
+                NodeSettings nodeSettings = new NodeSettings(
+                        new NodeId(site.id(), index), directory, settings.policy(), settings.snapshotEntryCount());
                 nodesById.put(nodeSettings.id(), new SimulatedNode(this, nodeSettings, random.split()));
             }
             clientsBySite.put(site.id(), new SimulatedClient(events, listNodes(site.id())));

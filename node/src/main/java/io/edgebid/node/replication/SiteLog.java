@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 /** The {@link ReplicatedLog} on MicroRaft. Deterministic, given its {@link Platform}. See docs/replication.md. */
 public final class SiteLog implements ReplicatedLog {
     public static final int MAX_ENTRY_BYTES = 256 * 1024;
+    public static final int SNAPSHOT_ENTRY_COUNT = 2048;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteLog.class);
-    private static final int SNAPSHOT_ENTRY_COUNT = 2048;
     private static final long TICK_PERIOD_NANOS = 250_000_000;
     private static final long STOP_TIMEOUT_NANOS = 400_000_000;
 
@@ -35,11 +35,8 @@ public final class SiteLog implements ReplicatedLog {
     private boolean started;
     private boolean tickScheduled;
 
-    public SiteLog(NodeId id, Site site, Platform platform, Replica replica) {
-        this(id, site, platform, replica, SNAPSHOT_ENTRY_COUNT);
-    }
-
-    SiteLog(NodeId id, Site site, Platform platform, Replica replica, int snapshotEntryCount) {
+    /** Takes a snapshot after every {@code snapshotEntryCount} entries. */
+    public SiteLog(NodeId id, Site site, Platform platform, Replica replica, int snapshotEntryCount) {
         this.platformLoop = platform.loop();
         this.local = new LocalNode(id, site, platform, replica, snapshotEntryCount);
         this.loop = local.getLoop();

@@ -60,7 +60,8 @@ public final class Node implements NodeService {
                 settings.id(),
                 site,
                 platform,
-                new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading));
+                new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading),
+                settings.snapshotEntryCount());
     }
 
     public void start() {

@@ -3,6 +3,11 @@ package io.edgebid.node.runtime;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.node.replication.SiteLog;
 
 /** What a node's logic is configured with. */
-public record NodeSettings(NodeId id, Directory directory, NegotiationPolicy policy) {}
+public record NodeSettings(NodeId id, Directory directory, NegotiationPolicy policy, int snapshotEntryCount) {
+    public NodeSettings(NodeId id, Directory directory, NegotiationPolicy policy) {
+        this(id, directory, policy, SiteLog.SNAPSHOT_ENTRY_COUNT);
+    }
+}

@@ -142,13 +142,12 @@ final class FaultActions {
 
     /** Permits another data loss at each site whose nodes are all in service, with three voters. */
     void detectCaughtUpSites() {
-        dataLossBySite.keySet().removeIf(site -> {
-            List<SimulatedNode> nodes = city.listNodes(site);
-            return nodes.stream()
-                            .allMatch(
-                                    node -> node.isRunning() && node.getStatus().ready() && !isIsolated(node))
-                    && nodes.stream().filter(node -> node.getStatus().voter()).count() == Site.VOTER_COUNT;
-        });
+        dataLossBySite
+                .keySet()
+                .removeIf(site -> countVoters(site) == Site.VOTER_COUNT
+                        && city.listNodes(site).stream()
+                                .allMatch(node ->
+                                        node.isRunning() && node.getStatus().ready() && !isIsolated(node)));
     }
 
     private boolean isIsolated(SimulatedNode node) {
@@ -236,7 +235,14 @@ final class FaultActions {
         recordFault(
                 factory.createFault(getNowMs(), id.site(), new MachineSelector.Index(id.index())),
                 NodeMachines.listMachines(city.getDirectory(), id),
-                node.getStatus().voter());
+                // While a site is short of voters, any of its nodes may be joining or founding the group.
+                node.getStatus().voter() || countVoters(id.site()) < Site.VOTER_COUNT);
+    }
+
+    private long countVoters(String site) {
+        return city.listNodes(site).stream()
+                .filter(node -> node.getStatus().voter())
+                .count();
     }
 
     private void recordFault(Fault fault, @Nullable List<Integer> machines, @Nullable Boolean wasVoter) {

@@ -16,6 +16,7 @@ import io.edgebid.lab.simulation.MessageTrace;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
+import io.edgebid.node.replication.SiteLog;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -78,6 +79,10 @@ public record RandomRun(long seed, List<String> failures, List<String> coverageN
                 drawElement(random, List.of(-1.0, -1.0, 0.5, 2.0)),
                 drawElement(random, List.of(0.0, NegotiationPolicy.DEFAULT.steering())),
                 random.nextBoolean());
-        return new SimulationSettings(random.nextLong(), random.nextInt(5) == 0 ? 3 : City.PROCESS_PER_MACHINE, policy);
+        return new SimulationSettings(
+                random.nextLong(),
+                random.nextInt(5) == 0 ? 3 : City.PROCESS_PER_MACHINE,
+                policy,
+                drawElement(random, List.of(20, 50, SiteLog.SNAPSHOT_ENTRY_COUNT)));
     }
 }
