@@ -53,7 +53,7 @@ final class Components {
         supervisor = new ExecutionSupervisor(context, workers, holder);
         host = new Host(context, supervisor);
         requests = new RequestTable(context);
-        origin = new Origin(context, peers, grantor, requests, host);
+        origin = new Origin(context, peers, grantor, requests);
         moves = new MoveCoordinator(context, manager, origin, requests, workers, grantor);
         planner = new MovePlanner(context, peers, moves);
     }

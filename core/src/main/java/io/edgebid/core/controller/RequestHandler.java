@@ -134,13 +134,18 @@ final class RequestHandler {
                         .build());
     }
 
-    /** Answers once the host has freed the capacity, or at the deadline: the cancellation is durable either way. */
+    /**
+     * Answers once the host has freed the capacity, or at the deadline with the host still named. The cancellation is
+     * durable either way.
+     */
     private void cancel(String taskId, OpenRequest request, long firstSentNanos) {
         TaskRecord task = tasks.findById(taskId);
-        if (task != null) {
+        boolean overdue = context.getAge(firstSentNanos) >= Timing.DECISION_DEADLINE;
+        // A placement that is already decided starts first, since its answer says so unless there is a fault.
+        if (task != null && (overdue || !task.hasRequest())) {
             components.origin.end(task, TaskState.TASK_STATE_CANCELLED);
         }
-        if (task != null && task.hasPlacement() && context.getAge(firstSentNanos) < Timing.DECISION_DEADLINE) {
+        if (task != null && task.hasPlacement() && !overdue) {
             context.schedule(CANCEL_POLL_INTERVAL, () -> cancel(taskId, request, firstSentNanos));
         } else {
             requests.answer(request, views.describeTask(taskId));

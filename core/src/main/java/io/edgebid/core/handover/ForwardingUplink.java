@@ -19,27 +19,26 @@ final class ForwardingUplink {
 
     /** Returns whether the origin has the uplink that the task needs in the given state. */
     boolean fits(TaskRecordOrBuilder task) {
-        Reservation reserved = findReservation(task);
-        long additionalMbps = computeRequiredMbps(task)
-                - (reserved == null ? 0L : reserved.getSpec().getUplinkMbps());
-        return additionalMbps <= 0 || context.getLedger().getCapacity().hasUplink(additionalMbps);
+        return !isRequired(task)
+                || findReservation(task) != null
+                || hasUplink(task.getSpec().getForwardingMbps() - computeLendableMbps(task));
     }
 
-    /** Makes the reservation match the task's state. A local source must have been released first. */
+    /** Makes the reservation match the task's state. */
     void update(TaskRecord.Builder task) {
+        TaskSpec spec = task.getSpec();
         Reservation reserved = findReservation(task);
-        int requiredMbps = computeRequiredMbps(task);
-        if (requiredMbps == (reserved == null ? 0 : reserved.getSpec().getUplinkMbps())) {
-            return;
-        }
-        if (reserved != null) {
+        if (reserved != null && !isRequired(task)) {
             context.removeReservation(reserved);
             task.clearForwardingHoldId();
-        }
-        if (requiredMbps > 0) {
+            resizeUplink(task.getPlacement(), spec.getUplinkMbps());
+        } else if (reserved == null && isRequired(task)) {
+            if (!hasUplink(spec.getForwardingMbps())) {
+                resizeUplink(task.getSource(), spec.getUplinkMbps() - computeLendableMbps(task));
+            }
             TaskSpec uplink = TaskSpec.newBuilder()
-                    .setId(task.getSpec().getId())
-                    .setUplinkMbps(requiredMbps)
+                    .setId(spec.getId())
+                    .setUplinkMbps(spec.getForwardingMbps())
                     .build();
             task.setForwardingHoldId(context.writeReservation(
                             context.createReservation(uplink, ReservationState.RESERVATION_STATE_FORWARDING))
@@ -47,15 +46,30 @@ final class ForwardingUplink {
         }
     }
 
-    private int computeRequiredMbps(TaskRecordOrBuilder task) {
+    /** A task suspended at its origin can lend its own uplink to its forwarding, so a full site can still shed. */
+    private int computeLendableMbps(TaskRecordOrBuilder task) {
         TaskSpec spec = task.getSpec();
-        if (!isRemote(task.getPlacement()) && !isRemote(task.getSource())) {
-            return 0;
-        }
-        // The task's own uplink at the origin passes to its forwarding, so a site short of uplink can still shed.
         return context.isLocal(task.getSource().getSite())
-                ? Math.max(0, spec.getForwardingMbps() - spec.getUplinkMbps())
-                : spec.getForwardingMbps();
+                ? Math.min(spec.getUplinkMbps(), spec.getForwardingMbps())
+                : 0;
+    }
+
+    /** {@code placement} is local or absent. A reservation id names fixed amounts, so a new amount takes a new id. */
+    private void resizeUplink(Placement placement, int uplinkMbps) {
+        Reservation reservation = context.getLedger().getReservations().findByHoldId(placement.getHoldId());
+        if (reservation != null && reservation.getSpec().getUplinkMbps() != uplinkMbps) {
+            context.writeReservation(reservation.toBuilder()
+                    .setId(context.generateId())
+                    .setSpec(reservation.getSpec().toBuilder().setUplinkMbps(uplinkMbps)));
+        }
+    }
+
+    private boolean hasUplink(int uplinkMbps) {
+        return uplinkMbps == 0 || context.getLedger().getCapacity().hasUplink(uplinkMbps);
+    }
+
+    private boolean isRequired(TaskRecordOrBuilder task) {
+        return task.getSpec().getForwardingMbps() > 0 && (isRemote(task.getPlacement()) || isRemote(task.getSource()));
     }
 
     private boolean isRemote(Placement placement) {

@@ -41,31 +41,25 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private final PeerTable peers;
     private final SiteLeaseGrantor leases;
     private final RequestTable requests;
-    private final Host localHost;
     private final ForwardingUplink forwarding;
     private final TaskTable tasks;
     private final Map<String, PlacementStatus> progressByTaskId = new HashMap<>();
     private final Set<String> taskIdsAwaitingResend = new HashSet<>();
 
-    public Origin(
-            LeaderContext context, PeerTable peers, SiteLeaseGrantor leases, RequestTable requests, Host localHost) {
+    public Origin(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases, RequestTable requests) {
         this.context = context;
         this.peers = peers;
         this.leases = leases;
         this.requests = requests;
-        this.localHost = localHost;
         this.forwarding = new ForwardingUplink(context);
         this.tasks = context.getLedger().getTasks();
+        // Not left to start(), since a worker's report can complete a handover before that.
+        tasks.viewAfter("").stream().filter(TaskRecord::hasRequest).forEach(task -> requests.reopen(task.getRequest()));
     }
 
     /** Resumes the handovers that the previous leader had decided. */
     public void start() {
-        for (TaskRecord task : tasks.viewAfter("")) {
-            if (task.hasRequest()) {
-                requests.reopen(task.getRequest());
-            }
-            instructHost(task);
-        }
+        tasks.viewAfter("").forEach(this::instructHost);
     }
 
     /** Repeats what the host's previous leader left unanswered. */
@@ -272,14 +266,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     private TaskRecord.Builder releaseSource(TaskRecord.Builder task) {
         if (task.hasSource()) {
-            String site = task.getSource().getSite();
             Attempt attempt = Placements.toAttempt(task.getSpec().getId(), task.getSource());
-            if (context.isLocal(site)) {
-                // Directly, so that its uplink is free when the forwarding reservation grows.
-                localHost.release(site, attempt, false);
-            } else {
-                context.send(site, Placements.createRelease(attempt));
-            }
+            context.send(task.getSource().getSite(), Placements.createRelease(attempt));
         }
         return task.clearSource();
     }
