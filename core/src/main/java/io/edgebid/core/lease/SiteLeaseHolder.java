@@ -93,7 +93,8 @@ public final class SiteLeaseHolder {
             }
             Renewal renewal = getRenewal(origin);
             long age = context.getAge(renewal.generationId == generation.getId() ? renewal.startNanos : Timing.NEVER);
-            if (age < RENEWAL_AGE || context.getAge(renewal.requestNanos) < RETRY_INTERVAL) {
+            // Confirms renew the lease too, but only a request tells the origin that this host is alive.
+            if (context.getAge(renewal.requestNanos) < (age < RENEWAL_AGE ? RENEWAL_AGE : RETRY_INTERVAL)) {
                 continue;
             }
             renewal.requestNanos = context.getNowNanos();

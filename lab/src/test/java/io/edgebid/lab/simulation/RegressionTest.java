@@ -48,6 +48,19 @@ class RegressionTest {
         assertThat(city.listRunningSites("camera")).isEmpty();
     }
 
+    @Test
+    void steadyPlacementsDoNotGetHealthyHostRevoked() {
+        CityFixture city =
+                CityFixture.builder().addSite("a", 3, 0).addSite("b", 3, 8).startCity();
+        for (int index = 0; index < 20; index++) {
+            assertThat(city.submitTask("a", createTask("camera-" + index)).getSite())
+                    .isEqualTo("b");
+            city.advanceMillis(400);
+        }
+
+        assertThat(city.listExecutions("camera-0")).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {10, 1000})
     void forwardingUplinkIsCommittedBeforeConfirmAndReturnedIfTaskResumes(int originUplinkMbps) {
