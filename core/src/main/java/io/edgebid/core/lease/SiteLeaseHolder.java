@@ -79,6 +79,9 @@ public final class SiteLeaseHolder {
             return false;
         }
         boolean urgent = context.getAge(renewal.startNanos) > URGENT_AGE;
+        if (urgent) {
+            renewal.requestNanos = startNanos;
+        }
         renewal.startNanos = startNanos;
         return urgent;
     }

@@ -24,7 +24,8 @@ final class Negotiation {
     Negotiation(Demand demand, long startNanos, Consumer<NegotiationResult> onResult) {
         this.demand = demand;
         this.resources = Resources.of(demand.spec());
-        this.limitNanos = Timing.fromMillis(demand.spec().getLatencyLimitMs());
+        // Round trips are measured on this node's clock, which may run slow.
+        this.limitNanos = Timing.subtractDrift(Timing.fromMillis(demand.spec().getLatencyLimitMs()));
         this.startNanos = startNanos;
         this.onResult = onResult;
     }
