@@ -1,7 +1,5 @@
 package io.edgebid.node.tls;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.edgebid.core.model.NodeId;
 import io.edgebid.node.config.SecretFiles;
 import io.netty.buffer.ByteBufAllocator;
@@ -18,8 +16,17 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /** One node's credentials, for TLS 1.3 in which both sides present a certificate of the city's authority. */
@@ -27,22 +34,22 @@ public final class PeerTls {
     /** The wire format's version, negotiated with ALPN so that it costs no round trip. */
     public static final String PROTOCOL = "edgebid/1";
 
+    private static final Pattern PRIVATE_KEY_PATTERN = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)");
+
     private final SslContext clientContext;
     private final SslContext serverContext;
 
-    private PeerTls(byte[] authority, byte[] certificate, byte[] key, SslProvider provider) throws SSLException {
+    private PeerTls(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key, SslProvider provider)
+            throws SSLException {
         clientContext = buildContext(
                 SslContextBuilder.forClient()
-                        .keyManager(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key))
+                        .keyManager(key, chain)
                         // A peer is identified by its node id, not by a host name: see readPeerId.
                         .endpointIdentificationAlgorithm(null),
-                authority,
+                authorities,
                 provider);
         serverContext = buildContext(
-                SslContextBuilder.forServer(new ByteArrayInputStream(certificate), new ByteArrayInputStream(key))
-                        .clientAuth(ClientAuth.REQUIRE),
-                authority,
-                provider);
+                SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), authorities, provider);
     }
 
     /**
@@ -60,15 +67,16 @@ public final class PeerTls {
             throws IOException {
         byte[] authority = Files.readAllBytes(authorityFile);
         byte[] certificate = Files.readAllBytes(certificateFile);
-        byte[] key = SecretFiles.readSecret(privateKeyFile).getBytes(UTF_8);
+        String key = SecretFiles.readSecret(privateKeyFile);
         try {
-            PeerTls tls = new PeerTls(authority, certificate, key, provider);
+            X509Certificate[] chain = parseCertificates(certificate);
+            PeerTls tls = new PeerTls(parseCertificates(authority), chain, parsePrivateKey(key, chain[0]), provider);
             NodeId certified = tls.authenticateSelf();
             if (!certified.equals(node)) {
                 throw new CertificateException("the certificate was issued to " + certified);
             }
             return tls;
-        } catch (SSLException | CertificateException | DecoderException | IllegalArgumentException e) {
+        } catch (SSLException | GeneralSecurityException | DecoderException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "certificate " + certificateFile + ", key " + privateKeyFile + " and authority " + authorityFile
                             + " are not valid credentials of " + node + ": " + describeFailure(e),
@@ -100,10 +108,28 @@ public final class PeerTls {
         return message == null ? error.toString() : message;
     }
 
-    private static SslContext buildContext(SslContextBuilder builder, byte[] authority, SslProvider provider)
-            throws SSLException {
+    private static X509Certificate[] parseCertificates(byte[] pem) throws CertificateException {
+        var certificates = CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem));
+        if (certificates.isEmpty()) {
+            throw new CertificateException("a certificate file is empty");
+        }
+        return certificates.stream().map(X509Certificate.class::cast).toArray(X509Certificate[]::new);
+    }
+
+    /** Netty's PEM reader would load the Bouncy Castle provider, which costs start-up time and memory. */
+    private static PrivateKey parsePrivateKey(String pem, X509Certificate certificate) throws GeneralSecurityException {
+        Matcher matcher = PRIVATE_KEY_PATTERN.matcher(pem);
+        if (!matcher.find()) {
+            throw new InvalidKeyException("the key must be unencrypted PKCS #8 in PEM format");
+        }
+        return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(matcher.group(1))));
+    }
+
+    private static SslContext buildContext(
+            SslContextBuilder builder, X509Certificate[] authorities, SslProvider provider) throws SSLException {
         return builder.sslProvider(provider)
-                .trustManager(new ByteArrayInputStream(authority))
+                .trustManager(authorities)
                 .protocols("TLSv1.3")
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,

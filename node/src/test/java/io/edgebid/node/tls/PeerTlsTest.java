@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.node.config.SecretFiles;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +40,7 @@ class PeerTlsTest {
         authority.issueCertificate(NODE, directory.resolve("node.pem"), directory.resolve("node.key"));
         authority.issueCertificate(new NodeId("b", 0), directory.resolve("other.pem"), directory.resolve("other.key"));
         CertificateAuthority.generate().writeCertificate(directory.resolve("other-ca.pem"));
-        Files.writeString(directory.resolve("text"), "not PEM");
+        SecretFiles.writeSecret(directory.resolve("text"), "not PEM");
     }
 
     @BeforeEach
@@ -57,9 +57,10 @@ class PeerTlsTest {
     @CsvSource({
         "ca.pem, other.pem, other.key, issued to b/0",
         "ca.pem, node.pem, other.key, other.key",
+        "ca.pem, node.pem, text, PKCS #8",
         "other-ca.pem, node.pem, node.key, other-ca.pem",
-        "text, node.pem, node.key, no certificates",
-        "ca.pem, text, node.key, no certificates"
+        "text, node.pem, node.key, No certificate",
+        "ca.pem, text, node.key, No certificate"
     })
     void rejectsCredentialsThatAPeerWouldReject(String authority, String certificate, String key, String expected) {
         assertThatIllegalArgumentException()
