@@ -35,8 +35,7 @@ public final class FaultTimeline {
                 .sorted(Comparator.comparingLong(Outage::getAppliedUs))
                 .toList();
         for (CitySite site : record.city().sites()) {
-            outagesBySite.put(
-                    site.id(), new SiteOutages(site, faults, record.ledgers().getOrDefault(site.id(), List.of())));
+            outagesBySite.put(site.id(), new SiteOutages(site, faults, record));
         }
         for (int index = 0; index < faults.size(); index++) {
             if (faults.get(index).event() instanceof Partition partition) {

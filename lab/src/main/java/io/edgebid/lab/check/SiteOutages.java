@@ -6,6 +6,8 @@ import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RunMetadata.QuorumOutage;
+import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.MachineSelector;
@@ -42,7 +44,7 @@ final class SiteOutages {
     }
 
     /** {@code faults} are those of the whole city, in order of application. */
-    SiteOutages(CitySite site, List<HistoryLine> faults, List<LedgerLine> ledger) {
+    SiteOutages(CitySite site, List<HistoryLine> faults, RunRecord record) {
         machineCount = site.machines().stream().mapToInt(MachineGroup::count).sum();
         for (int index = 0; index < faults.size(); index++) {
             HistoryLine line = faults.get(index);
@@ -59,7 +61,15 @@ final class SiteOutages {
                 }
             }
         }
-        findQuorumOutages(ledger);
+        List<QuorumOutage> observedOutages = record.metadata().quorumOutages();
+        if (observedOutages == null) {
+            findQuorumOutages(record.ledgers().getOrDefault(site.id(), List.of()));
+        } else {
+            observedOutages.stream()
+                    .filter(outage -> outage.site().equals(site.id()))
+                    .forEach(outage ->
+                            quorumOutages.add(new Outage(outage.startUs(), outage.startUs(), outage.endUs())));
+        }
     }
 
     List<MachineOutage> getMachineOutages() {

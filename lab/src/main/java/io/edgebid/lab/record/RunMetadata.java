@@ -1,5 +1,6 @@
 package io.edgebid.lab.record;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,13 +8,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clockErrorUs the bound on the difference between any two hosts' clocks; 0 on one host
  * @param endUs when the run ended, before any node was stopped; null for 10 s after the last event
+ * @param quorumOutages as the simulator observed them, in order for each site; null to infer them from the history
  */
 public record RunMetadata(
-        int processCount, long clockErrorUs, @Nullable Long endUs) {
+        int processCount,
+        long clockErrorUs,
+        @Nullable Long endUs,
+        @Nullable List<QuorumOutage> quorumOutages) {
     public RunMetadata {
         if (processCount < 0 || clockErrorUs < 0) {
             throw new IllegalArgumentException("process_count and clock_error_us must not be negative, got "
                     + processCount + " and " + clockErrorUs);
         }
     }
+
+    public RunMetadata(int processCount, long clockErrorUs, @Nullable Long endUs) {
+        this(processCount, clockErrorUs, endUs, null);
+    }
+
+    /** A time during which faults left {@code site} without a majority of its voters. */
+    public record QuorumOutage(String site, long startUs, long endUs) {}
 }

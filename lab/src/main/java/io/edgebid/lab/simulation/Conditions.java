@@ -27,6 +27,10 @@ public record Conditions(
         return new Conditions(localDelayNanos, syncNanos, 0, 0, 0, 0, false);
     }
 
+    public boolean losesOrDelaysFrames() {
+        return lossProbability > 0 || reorderProbability > 0;
+    }
+
     long drawLocalDelayNanos(RandomGenerator random) {
         return drawAround(localDelayNanos, random);
     }

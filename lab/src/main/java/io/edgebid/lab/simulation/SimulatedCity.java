@@ -10,6 +10,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunMetadata;
+import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.node.runtime.NodeSettings;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Every node of a city, their network and one client per site. The nodes boot as soon as time advances. */
 public final class SimulatedCity implements RequestSender {
@@ -120,7 +122,13 @@ public final class SimulatedCity implements RequestSender {
 
     /** Returns the record of a run that ends now. */
     public RunRecord createRecord(List<HistoryLine> history) {
-        return collector.createRecord(city, new RunMetadata(nodesById.size(), 0, events.getNowUs()), history);
+        return createRecord(history, null);
+    }
+
+    /** See {@link RunMetadata#quorumOutages}. */
+    public RunRecord createRecord(List<HistoryLine> history, @Nullable List<QuorumOutage> quorumOutages) {
+        RunMetadata metadata = new RunMetadata(nodesById.size(), 0, events.getNowUs(), quorumOutages);
+        return collector.createRecord(city, metadata, history);
     }
 
     /** See {@link SimulationListener#onExternalEvent}. */

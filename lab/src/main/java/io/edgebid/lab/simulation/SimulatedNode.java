@@ -113,6 +113,7 @@ public final class SimulatedNode {
             case EMPTY -> new MemoryDisk();
             case STALE -> backup.copyFiles();
         };
+        diskStallEndNanos = 0;
         process = new NodeProcess(0);
     }
 

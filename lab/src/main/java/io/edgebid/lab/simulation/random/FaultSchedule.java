@@ -4,19 +4,22 @@ import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
-import io.edgebid.lab.simulation.Conditions;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RunMetadata.QuorumOutage;
+import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.simulation.EventQueue;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
 import io.edgebid.lab.simulation.Transmission;
-import io.edgebid.lab.simulation.random.FaultActions.Kind;
-import io.edgebid.lab.simulation.random.FaultActions.Scope;
+import io.edgebid.lab.simulation.random.FaultKind.Scope;
 import io.edgebid.node.storage.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,25 +35,31 @@ final class FaultSchedule implements SimulationListener {
 
     private final SimulatedCity city;
     private final EventQueue events;
-    private final FaultActions actions;
+    private final FaultHistory history;
+    private final ProcessFaults processes;
+    private final NetworkFaults network;
+    private final Map<String, QuorumMonitor> quorumMonitorsBySite = new LinkedHashMap<>();
+    private final List<QuorumOutage> quorumOutages = new ArrayList<>();
     private final RandomGenerator random;
     private final Coverage coverage;
     private final Scope scope;
-    private final List<Kind> kinds = new ArrayList<>();
+    private final List<FaultKind> kinds = new ArrayList<>();
     private final Set<Trigger> triggers = new HashSet<>();
-    /** Unless the scope is {@code SITE}, the only node of each site that may fail, so no late answer is excused. */
+    /** Unless the scope is {@code SITE}, the only node of each site that may fail. */
     private final Map<String, NodeId> faultyNodeBySite = new HashMap<>();
 
     private long endNanos;
 
-    FaultSchedule(SimulatedCity city, FaultActions actions, RandomGenerator random, Coverage coverage) {
+    FaultSchedule(SimulatedCity city, List<CityLink> links, RandomGenerator random, Coverage coverage) {
         this.city = city;
         this.events = city.getEvents();
-        this.actions = actions;
+        this.history = new FaultHistory(city);
+        this.processes = new ProcessFaults(city, history, random, coverage);
+        this.network = new NetworkFaults(city, links, history, random);
         this.random = random;
         this.coverage = coverage;
         this.scope = drawElement(random, List.of(Scope.MACHINE, Scope.LINKS, Scope.SITE, Scope.SITE));
-        List<Kind> permittedKinds = Stream.of(Kind.values())
+        List<FaultKind> permittedKinds = Stream.of(FaultKind.values())
                 .filter(kind -> kind.scope.compareTo(scope) <= 0)
                 .toList();
         for (int remainingCount = random.nextInt(1, 7); remainingCount > 0; remainingCount--) {
@@ -58,12 +67,27 @@ final class FaultSchedule implements SimulationListener {
         }
     }
 
+    List<HistoryLine> getHistory() {
+        return history.getLines();
+    }
+
+    /** Always empty unless the scope is {@code SITE}, so that no late or unknown answer is excused. */
+    List<QuorumOutage> getQuorumOutages() {
+        return quorumOutages;
+    }
+
     /** Schedules faults for the next {@code durationNanos}. All of them are repaired by then. */
     void start(long durationNanos) {
         city.reportEvent(() -> "faults begin: scope " + scope + ", kinds " + kinds);
         endNanos = events.getNowNanos() + durationNanos;
         if (scope != Scope.MACHINE && random.nextBoolean()) {
-            actions.applyFrameFaults(drawFrameFaults(city.getConditions()), durationNanos);
+            network.startFrameFaults(scope == Scope.SITE && random.nextBoolean(), durationNanos);
+        }
+        if (scope == Scope.SITE) {
+            for (Site site : city.getDirectory().getSites()) {
+                quorumMonitorsBySite.put(site.id(), new QuorumMonitor(city, site.id(), processes, quorumOutages::add));
+            }
+            quorumMonitorsBySite.values().forEach(QuorumMonitor::detectOutage);
         }
         events.scheduleAt(endNanos, triggers::clear);
         for (SimulatedNode node : city.listNodes()) {
@@ -88,21 +112,6 @@ final class FaultSchedule implements SimulationListener {
         reachPoint(node, FaultPoint.classifyOperation(operation), completed);
     }
 
-    private Conditions drawFrameFaults(Conditions reliable) {
-        return new Conditions(
-                reliable.localDelayNanos(),
-                reliable.syncNanos(),
-                drawProbability(),
-                drawProbability(),
-                drawProbability(),
-                Timing.fromMillis(drawLogUniform(random, 5, 6000)),
-                scope == Scope.SITE && random.nextBoolean());
-    }
-
-    private double drawProbability() {
-        return random.nextInt(3) == 0 ? 0 : drawLogUniform(random, 0.003, 0.3);
-    }
-
     private void addTrigger() {
         triggers.add(new Trigger(drawElement(random, List.of(FaultPoint.values())), random.nextBoolean()));
     }
@@ -116,28 +125,60 @@ final class FaultSchedule implements SimulationListener {
 
     private void reachPoint(NodeId node, FaultPoint point, boolean completed) {
         Trigger trigger = new Trigger(point, completed);
-        if (!triggers.contains(trigger) || !city.getNode(node).isRunning()) {
+        if (!triggers.contains(trigger) || processes.isPaused(city.getNode(node))) {
             return;
         }
-        Kind kind = drawElement(random, kinds);
+        FaultKind kind = drawElement(random, kinds);
         if (kind.scope == Scope.LINKS
                 || faultyNodeBySite.getOrDefault(node.site(), node).equals(node)) {
             triggers.remove(trigger);
             city.reportEvent(() -> node + " reached " + trigger);
-            if (kind == Kind.KILL || kind == Kind.POWER_LOSS || kind == Kind.SITE_POWER_LOSS) {
+            if (kind.isCrash()) {
                 coverage.recordCrash(point, completed);
             }
             applyFault(kind, node, true);
         }
     }
 
-    private void applyFault(Kind kind, NodeId node, boolean insideTask) {
+    private void applyFault(FaultKind kind, NodeId node, boolean insideTask) {
         if (scope != Scope.SITE && kind.scope == Scope.MACHINE) {
             faultyNodeBySite.put(node.site(), node);
         }
-        actions.detectCaughtUpSites();
         long durationNanos = Math.min(Timing.fromMillis(drawDurationMs()), endNanos - events.getNowNanos());
-        actions.applyFault(kind, city.getNode(node), durationNanos, insideTask);
+        injectFault(kind, city.getNode(node), durationNanos, insideTask);
+        QuorumMonitor monitor = quorumMonitorsBySite.get(node.site());
+        if (monitor != null) {
+            monitor.detectOutage();
+        }
+    }
+
+    private void injectFault(FaultKind kind, SimulatedNode node, long durationNanos, boolean insideTask) {
+        String site = node.getId().site();
+        switch (kind) {
+            case KILL -> processes.stopNode(node, SimulatedNode::kill, durationNanos);
+            case POWER_LOSS -> processes.stopNode(node, SimulatedNode::cutPower, durationNanos);
+            case SHUTDOWN -> processes.stopNode(node, SimulatedNode::shutDown, durationNanos);
+            case PAUSE ->
+                processes.pauseNode(
+                        node,
+                        insideTask ? _ -> node.pauseCurrentTask(durationNanos) : SimulatedNode::pause,
+                        durationNanos);
+            case DISK_STALL -> processes.pauseNode(node, _ -> node.stallDisk(durationNanos), durationNanos);
+            case ISOLATION -> network.isolateNode(node, durationNanos);
+            case SITE_CUT -> network.cutSite(site, durationNanos);
+            case LINK_CUT -> network.cutRandomLink(site, durationNanos);
+            case CITY_SPLIT -> network.splitCity(site, durationNanos);
+            case LINK_CHANGE -> network.changeRandomLink(site, durationNanos);
+            case SITE_POWER_LOSS -> {
+                for (SimulatedNode member : city.listNodes(site)) {
+                    long earlyNanos = random.nextLong(durationNanos / 8 + 1);
+                    processes.stopNode(member, SimulatedNode::cutPower, durationNanos - earlyNanos);
+                }
+            }
+            case SITE_PAUSE ->
+                city.listNodes(site)
+                        .forEach(member -> processes.pauseNode(member, SimulatedNode::pause, durationNanos));
+        }
     }
 
     /** Favors the durations around the timeouts: of elections, of holds and leases, and of witness replacement. */

@@ -53,6 +53,7 @@ record IdempotencyCheck(SimulatedCity city, RandomGenerator random, Coverage cov
 
         void sendUntilDefinite(Consumer<ClientReply> onReply, boolean retry) {
             city.sendRequest(site, request, reply -> {
+                coverage.recordReply(reply);
                 compareReply(reply);
                 if (isDefinite(reply)) {
                     coverage.recordIf(retry, Situation.UNKNOWN_OUTCOME_RESOLVED_BY_RETRY);
@@ -69,7 +70,6 @@ record IdempotencyCheck(SimulatedCity city, RandomGenerator random, Coverage cov
         }
 
         private void compareReply(ClientReply reply) {
-            coverage.recordReply(reply);
             if (!isDefinite(reply)) {
                 return;
             }

@@ -45,8 +45,7 @@ public record RandomRun(long seed, List<String> failures, List<String> coverageN
         city.setConditions(Conditions.createReliable(
                 Timing.fromMillis(drawLogUniform(random, 0.03, 1)), Timing.fromMillis(drawLogUniform(random, 0.1, 8))));
         Coverage coverage = new Coverage();
-        FaultActions actions = new FaultActions(city, scenario.city().links(), random.split(), coverage);
-        FaultSchedule faults = new FaultSchedule(city, actions, random.split(), coverage);
+        FaultSchedule faults = new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
         List<String> failures = new ArrayList<>();
         SimulatedReplay replay =
                 new SimulatedReplay(city, new IdempotencyCheck(city, random.split(), coverage, failures::add), () -> {
@@ -58,8 +57,8 @@ public record RandomRun(long seed, List<String> failures, List<String> coverageN
         try {
             city.runUntilReady();
             history.addAll(replay.replayScenario(scenario));
-            history.addAll(actions.getHistory());
-            RunRecord record = city.createRecord(history);
+            history.addAll(faults.getHistory());
+            RunRecord record = city.createRecord(history, faults.getQuorumOutages());
             Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             failures.addAll(ConvergenceCheck.findFailures(city, history));
             return new RandomRun(seed, failures, coverage.listReachedNames(), record);
@@ -67,7 +66,7 @@ public record RandomRun(long seed, List<String> failures, List<String> coverageN
             StringWriter stackTrace = new StringWriter();
             e.printStackTrace(new PrintWriter(stackTrace));
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + stackTrace);
-            return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(actions.getHistory()));
+            return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(faults.getHistory()));
         }
     }
 

@@ -1,0 +1,54 @@
+package io.edgebid.lab.simulation.random;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.HistoryLine.AppliedFault;
+import io.edgebid.lab.replay.NodeMachines;
+import io.edgebid.lab.scenario.MachineSelector;
+import io.edgebid.lab.scenario.WorkloadEvent.Fault;
+import io.edgebid.lab.simulation.SimulatedCity;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The history lines of a run's faults and repairs. Their {@code at_ms} is the time since the city booted. */
+final class FaultHistory {
+    interface MachineFaultFactory {
+        Fault createFault(Double atMs, String site, MachineSelector machine);
+    }
+
+    private final SimulatedCity city;
+    private final List<HistoryLine> lines = new ArrayList<>();
+
+    FaultHistory(SimulatedCity city) {
+        this.city = city;
+    }
+
+    List<HistoryLine> getLines() {
+        return lines;
+    }
+
+    double getNowMs() {
+        return Timing.toMillis(city.getEvents().getNowNanos());
+    }
+
+    void recordLinkFault(Fault fault) {
+        recordFault(fault, null, null);
+    }
+
+    void recordMachineFault(MachineFaultFactory factory, SimulatedNode node) {
+        NodeId id = node.getId();
+        recordFault(
+                factory.createFault(getNowMs(), id.site(), new MachineSelector.Index(id.index())),
+                NodeMachines.listMachines(city.getDirectory(), id),
+                node.getStatus().voter());
+    }
+
+    private void recordFault(Fault fault, @Nullable List<Integer> machines, @Nullable Boolean wasVoter) {
+        long nowUs = city.getEvents().getNowUs();
+        lines.add(HistoryLine.ofFault(fault, nowUs, new AppliedFault(nowUs, machines, wasVoter)));
+        city.reportEvent(fault::toString);
+    }
+}

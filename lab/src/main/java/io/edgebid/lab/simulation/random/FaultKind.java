@@ -1,0 +1,37 @@
+package io.edgebid.lab.simulation.random;
+
+/** The faults that a run draws from. */
+enum FaultKind {
+    KILL(Scope.MACHINE),
+    POWER_LOSS(Scope.MACHINE),
+    SHUTDOWN(Scope.MACHINE),
+    PAUSE(Scope.MACHINE),
+    DISK_STALL(Scope.MACHINE),
+    ISOLATION(Scope.MACHINE),
+    SITE_CUT(Scope.LINKS),
+    LINK_CUT(Scope.LINKS),
+    CITY_SPLIT(Scope.LINKS),
+    LINK_CHANGE(Scope.LINKS),
+    SITE_POWER_LOSS(Scope.SITE),
+    SITE_PAUSE(Scope.SITE);
+
+    /** What may fail in a run. Each scope includes the earlier ones. */
+    enum Scope {
+        /** One machine of each site, repeatedly. */
+        MACHINE,
+        /** The links between sites. */
+        LINKS,
+        /** Any number of machines, and the network within a site. Only this scope can cost a site its quorum. */
+        SITE
+    }
+
+    final Scope scope;
+
+    FaultKind(Scope scope) {
+        this.scope = scope;
+    }
+
+    boolean isCrash() {
+        return this == KILL || this == POWER_LOSS || this == SITE_POWER_LOSS;
+    }
+}

@@ -1,0 +1,140 @@
+package io.edgebid.lab.simulation.random;
+
+import static io.edgebid.lab.simulation.random.Draws.drawElement;
+import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
+
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.scenario.City.CityLink;
+import io.edgebid.lab.scenario.WorkloadEvent;
+import io.edgebid.lab.simulation.Conditions;
+import io.edgebid.lab.simulation.SimulatedCity;
+import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.emulation.LinkFaults;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts, slows and degrades the network, and schedules each repair. */
+final class NetworkFaults {
+    private final SimulatedCity city;
+    private final List<CityLink> links;
+    private final FaultHistory history;
+    private final RandomGenerator random;
+    /** Each applies one cut that is in force. */
+    private final List<Runnable> cuts = new ArrayList<>();
+
+    NetworkFaults(SimulatedCity city, List<CityLink> links, FaultHistory history, RandomGenerator random) {
+        this.city = city;
+        this.links = links;
+        this.history = history;
+        this.random = random;
+    }
+
+    void isolateNode(SimulatedNode node, long durationNanos) {
+        addCut(durationNanos, () -> {
+            changeLinks(faults -> faults.withIsolation(List.of(node.getId())));
+            history.recordMachineFault(WorkloadEvent.Isolate::new, node);
+        });
+    }
+
+    void cutSite(String site, long durationNanos) {
+        addPartition(List.of(site), null, durationNanos);
+    }
+
+    void cutRandomLink(String site, long durationNanos) {
+        addPartition(List.of(site), List.of(drawNeighbor(site)), durationNanos);
+    }
+
+    void splitCity(String site, long durationNanos) {
+        String excluded = drawNeighbor(site);
+        List<String> side = city.getDirectory().getSites().stream()
+                .map(Site::id)
+                .filter(id -> id.equals(site) || (!id.equals(excluded) && random.nextBoolean()))
+                .toList();
+        addPartition(side, null, durationNanos);
+    }
+
+    void changeRandomLink(String site, long durationNanos) {
+        CityLink link = drawLink(site);
+        setRoundTrip(link, Math.rint(drawLogUniform(random, 2, 400)));
+        city.getEvents().schedule(durationNanos, () -> setRoundTrip(link, link.rttMs()));
+    }
+
+    /** The history has no event for lost or delayed frames, so they appear as a cut of whatever they can disconnect. */
+    void startFrameFaults(boolean withinSites, long durationNanos) {
+        Conditions reliable = city.getConditions();
+        Conditions faulty = new Conditions(
+                reliable.localDelayNanos(),
+                reliable.syncNanos(),
+                drawProbability(),
+                drawProbability(),
+                drawProbability(),
+                Timing.fromMillis(drawLogUniform(random, 5, 6000)),
+                withinSites);
+        city.setConditions(faulty);
+        city.getEvents().schedule(durationNanos, () -> city.setConditions(reliable));
+        if (faulty.losesOrDelaysFrames()) {
+            addCut(durationNanos, () -> {
+                for (Site site : city.getDirectory().getSites()) {
+                    history.recordLinkFault(
+                            new WorkloadEvent.Partition(history.getNowMs(), List.of(site.id()), null, false));
+                }
+                if (withinSites) {
+                    city.listNodes().forEach(node -> history.recordMachineFault(WorkloadEvent.Isolate::new, node));
+                }
+            });
+        }
+    }
+
+    private double drawProbability() {
+        return random.nextInt(3) == 0 ? 0 : drawLogUniform(random, 0.003, 0.3);
+    }
+
+    private CityLink drawLink(String site) {
+        return drawElement(
+                random,
+                links.stream()
+                        .filter(link -> link.from().equals(site) || link.to().equals(site))
+                        .toList());
+    }
+
+    private String drawNeighbor(String site) {
+        CityLink link = drawLink(site);
+        return link.from().equals(site) ? link.to() : link.from();
+    }
+
+    private void addPartition(List<String> sites, @Nullable List<String> others, long durationNanos) {
+        boolean oneWay = random.nextInt(4) == 0;
+        addCut(durationNanos, () -> {
+            WorkloadEvent.Partition partition = new WorkloadEvent.Partition(history.getNowMs(), sites, others, oneWay);
+            changeLinks(partition::applyTo);
+            history.recordLinkFault(partition);
+        });
+    }
+
+    /** The history can only end all cuts together, so a repair does that and applies the others again. */
+    private void addCut(long durationNanos, Runnable cut) {
+        cuts.add(cut);
+        cut.run();
+        city.getEvents().schedule(durationNanos, () -> {
+            cuts.remove(cut);
+            changeLinks(LinkFaults::withoutCuts);
+            history.recordLinkFault(new WorkloadEvent.Heal(history.getNowMs()));
+            cuts.forEach(Runnable::run);
+        });
+    }
+
+    private void setRoundTrip(CityLink link, double rttMs) {
+        WorkloadEvent.SetLink change =
+                new WorkloadEvent.SetLink(history.getNowMs(), link.from(), link.to(), rttMs, link.jitterMs());
+        changeLinks(faults -> faults.withLink(change.toLink()));
+        history.recordLinkFault(change);
+    }
+
+    private void changeLinks(UnaryOperator<LinkFaults> change) {
+        city.getNetwork().setLinkFaults(change.apply(city.getNetwork().getLinkFaults()));
+    }
+}
