@@ -90,7 +90,11 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             return answeredUs;
         }
         List<Outage> outages = new ArrayList<>(run.getFaults().listDisconnections(origin, execution.site()));
-        outages.addAll(run.getFaults().listMachineOutages(execution.site(), execution.machine()));
+        for (Outage outage : run.getFaults().listMachineOutages(execution.site(), execution.machine())) {
+            // A witness can renew a site lease during an outage, but nothing renews an unreachable worker's lease.
+            long latestEndUs = outage.appliedUs() + FaultTimeline.MAX_LEASE_US - MAX_DELIVERY_US;
+            outages.add(new Outage(outage.scheduledUs(), outage.appliedUs(), Math.min(outage.endUs(), latestEndUs)));
+        }
         outages.sort(Comparator.comparingLong(Outage::scheduledUs));
         return Outage.extendDeadline(answeredUs, MAX_DELIVERY_US, outages);
     }

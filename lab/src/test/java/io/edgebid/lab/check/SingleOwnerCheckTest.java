@@ -6,6 +6,7 @@ import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.Collections;
@@ -84,6 +85,18 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addRun("a", HOST, 0, 0, stopMs, Reason.CANCELLED)
                 .addPartition(HOST, cutMs, 5000)
                 .addRequest(new Cancel(1000.0, "a", ORIGIN), answer);
+        assertBrokenRules(
+                Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3900, 0", "6000, 1"})
+    void requiresIsolatedWorkerToStopCancelledTaskWithinLease(long stopMs, int expectedCount) {
+        record.addPreload("a", 0, stopMs, Reason.LEASE_EXPIRED)
+                .addFault(new Isolate(900.0, ORIGIN, new MachineSelector.Index(0)), 0)
+                .addRequest(
+                        new Cancel(1000.0, "a", ORIGIN),
+                        new Answer(2_200_000L, RequestOutcome.CANCELLED, ORIGIN, null, null, null, null, null));
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
     }
