@@ -42,6 +42,13 @@ final class StatusCommand extends ClientCommand {
     /** The sites that answered, and the failure of each other site by id. */
     record CityStatus(List<SiteStatus> sites, Map<String, String> unavailable) {}
 
+    /** A read changes nothing, so it has no unknown outcome. */
+    @Override
+    public Integer call() throws IOException {
+        int exitCode = super.call();
+        return exitCode == ExitCodes.UNKNOWN_OUTCOME ? ExitCodes.FAILURE : exitCode;
+    }
+
     @Override
     int runCommand(ClientTransport transport) throws IOException {
         int subjectCount = (taskId == null ? 0 : 1) + (listsTasks ? 1 : 0) + (listsHolds ? 1 : 0);

@@ -170,6 +170,12 @@ class ClientCommandTest implements NodeService {
     }
 
     @Test
+    void reportsUnansweredReadAsFailure() {
+        reply.setError(RequestError.newBuilder().setDetail("no leader"));
+        assertThat(runCommand("status --dir DIR --site a")).isEqualTo(1);
+    }
+
+    @Test
     void repairsSiteWhenForced() {
         assertThat(runCommand("site recover --force --dir DIR --site a")).isZero();
         assertThat(recoveryRequested).isTrue();

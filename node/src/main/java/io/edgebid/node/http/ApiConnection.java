@@ -138,7 +138,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
                     "a connection may have at most " + MAX_PIPELINED_REQUEST_COUNT + " unanswered requests"));
         } else if (!authenticated && (route == null || route.tokenRequired())) {
             Problem problem = ProblemType.UNAUTHORIZED.createProblem(
-                    "expected the header 'Authorization: Bearer TOKEN' with the site's API token");
+                    "the API token is missing or wrong; expected 'Authorization: Bearer TOKEN'");
             rejectRequest(
                     head,
                     responder -> responder
