@@ -21,7 +21,10 @@ public final class Timing {
     /** A time before every clock reading, far enough from the limits of a long to subtract safely. */
     public static final long NEVER = -(1L << 61);
 
-    /** Clock rates may differ by 2%; 1/40 leaves slack. */
+    /** Every clock is assumed to run within 1% of real time. */
+    public static final double MIN_CLOCK_RATE = 0.99;
+
+    /** The rates of two clocks may differ by 2%; 1/40 leaves slack. */
     private static final long DRIFT_DIVISOR = 40;
 
     private Timing() {}

@@ -19,8 +19,13 @@ final class BidderSelector {
     private static final int MAX_UNLIKELY_BIDDER_COUNT = 32;
 
     private static final double LIKELY_ROOM = 0.75;
-    /** How long a report that a site is full or shedding is believed. */
-    private static final long REPORT_VALIDITY = Timing.fromMillis(1000);
+    /**
+     * A report that a site is full or shedding is believed for this long per site within the limit. That bounds the rate
+     * of futile announcements, and a task with only a few sites to choose from always asks them.
+     */
+    private static final long REPORT_VALIDITY_PER_SITE = Timing.fromMillis(20);
+
+    private static final int ALWAYS_ASKED_SITE_COUNT = 4;
 
     private static final long ASK_AGAIN_DELAY = Timing.fromMillis(40);
     /** Longer than a failover, so a site that is silent for this long is not worth waiting for. */
@@ -62,8 +67,11 @@ final class BidderSelector {
         List<Weighted> likely = new ArrayList<>();
         List<Weighted> unlikely = new ArrayList<>();
         boolean worthWaiting = false;
-        for (Peer peer : listAddressees()) {
-            Prospect prospect = assess(negotiation, peer);
+        List<Peer> addressees = listAddressees(negotiation);
+        long validSinceNanos = negotiation.startNanos
+                - REPORT_VALIDITY_PER_SITE * Math.max(0, addressees.size() - ALWAYS_ASKED_SITE_COUNT);
+        for (Peer peer : addressees) {
+            Prospect prospect = assess(negotiation, peer, validSinceNanos);
             if (prospect == Prospect.LATER) {
                 worthWaiting = true;
             } else if (prospect != Prospect.NONE) {
@@ -96,17 +104,17 @@ final class BidderSelector {
                 worthWaiting);
     }
 
-    private List<Peer> listAddressees() {
-        return policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8
-                ? peers.listNearestCandidates(MAX_BIDDER_COUNT)
-                : peers.getCandidates();
+    private List<Peer> listAddressees(Negotiation negotiation) {
+        List<Peer> addressees = new ArrayList<>(
+                policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8
+                        ? peers.listNearestCandidates(MAX_BIDDER_COUNT)
+                        : peers.getCandidates());
+        addressees.removeIf(peer -> !negotiation.isWithinLimit(peer) || negotiation.isSource(peer));
+        return addressees;
     }
 
-    private Prospect assess(Negotiation negotiation, Peer peer) {
-        if (!negotiation.isWithinLimit(peer)
-                || negotiation.isSource(peer)
-                || peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE
-                || leases.isRevoked(peer.getId())) {
+    private Prospect assess(Negotiation negotiation, Peer peer, long validSinceNanos) {
+        if (peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId())) {
             return Prospect.NONE;
         }
         LoadEstimate load = peer.getLoad();
@@ -116,7 +124,7 @@ final class BidderSelector {
         if (previous != null && previous.getState() != Offer.State.CLOSED) {
             return Prospect.LATER;
         }
-        boolean believed = load.getReportNanos() > negotiation.startNanos - REPORT_VALIDITY;
+        boolean believed = load.getReportNanos() > validSinceNanos;
         boolean full = !fits
                 && (report.getHoldCount() == 0
                         || (previous != null && previous.reason != DeclineReason.DECLINE_REASON_HELD));
