@@ -75,6 +75,7 @@ public final class Ledger {
     public Ledger copy() {
         Ledger copy = new Ledger(site, describeCounters().build(), _ -> {});
         export((record, timeNanos) -> copy.apply(record.build(), timeNanos));
+        copy.loading = false;
         return copy;
     }
 
