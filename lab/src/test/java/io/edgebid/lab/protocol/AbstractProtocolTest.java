@@ -1,0 +1,137 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
+import static io.edgebid.core.proto.Outcome.OUTCOME_REFUSED;
+import static io.edgebid.core.proto.TaskState.TASK_STATE_RUNNING;
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.ResourceView;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+
+/** Assertions on a simulated city, and the promise check that ends every test. */
+abstract class AbstractProtocolTest {
+    static final String ORIGIN = "origin";
+    static final String HOST = "host";
+    static final String SPARE = "spare";
+    static final String TASK = "camera";
+
+    CityFixture city;
+
+    /**
+     * The checker gets no fault history, so no fault excuses an overdue hold, a leak or a rerun. Only a site that ends
+     * without a leader, and so cannot release anything, is held to the safety rules alone.
+     */
+    @AfterEach
+    void checkPromises() {
+        city.healCuts();
+        city.advanceMillis(3100);
+        city.assertSafety();
+        assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
+                .filteredOn(violation ->
+                        city.getSimulation().findLeader(violation.site()).isPresent())
+                .isEmpty();
+    }
+
+    /** Returns a site whose three voters have no slots, so that its tasks run on machine 3 and survive a failover. */
+    static CitySite createSiteWithOneWorker(String id, int slotCount) {
+        return CitySite.of(id, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(1, slotCount, 16_384)));
+    }
+
+    static List<String> createIds(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(index -> prefix + "-" + index).toList();
+    }
+
+    static void assertPlaced(Answer answer, String expectedSite) {
+        assertThat(answer)
+                .as("%s", answer)
+                .extracting(Answer::getOutcome, Answer::getSite, Answer::getStarted)
+                .containsExactly(OUTCOME_PLACED, expectedSite, true);
+    }
+
+    static void assertRefused(Answer answer, RefusalReason expectedReason) {
+        assertThat(answer)
+                .as("%s", answer)
+                .extracting(Answer::getOutcome, Answer::getReason)
+                .containsExactly(OUTCOME_REFUSED, expectedReason);
+    }
+
+    static void assertError(ClientReply reply, ErrorCode expectedCode) {
+        assertThat(reply.hasError()).as("error in %s", reply).isTrue();
+        assertThat(reply.getError().getCode()).isEqualTo(expectedCode);
+    }
+
+    ClientReply sendRequest(String site, ClientRequest.Builder request) {
+        return city.awaitReply(city.startRequest(site, request));
+    }
+
+    /** Submits the tasks {@code prefix-0}, {@code prefix-1} and so on at the same moment. */
+    List<CompletableFuture<ClientReply>> startSubmissions(String origin, String prefix, int taskCount) {
+        return createIds(prefix, taskCount).stream()
+                .map(id -> city.startSubmit(origin, createTask(id)))
+                .toList();
+    }
+
+    List<Answer> awaitAnswers(List<CompletableFuture<ClientReply>> replies) {
+        return replies.stream().map(city::awaitAnswer).toList();
+    }
+
+    void placeTasks(String origin, String prefix, int taskCount, String expectedSite) {
+        awaitAnswers(startSubmissions(origin, prefix, taskCount)).forEach(answer -> assertPlaced(answer, expectedSite));
+    }
+
+    /** Asserts that the workers and the API of {@link #ORIGIN} agree on where the task runs. */
+    void assertRunningAt(String taskId, String expectedSite) {
+        assertThat(city.listRunningSites(taskId))
+                .as("sites that run %s", taskId)
+                .containsExactly(expectedSite);
+        assertThat(city.getTask(ORIGIN, taskId))
+                .extracting(TaskView::getState, TaskView::getSite)
+                .containsExactly(TASK_STATE_RUNNING, expectedSite);
+    }
+
+    /** Asserts the site of every execution that the task has had, in order. */
+    void assertExecutionSites(String taskId, String... expectedSites) {
+        assertThat(city.listExecutions(taskId)).extracting(Execution::site).containsExactly(expectedSites);
+    }
+
+    /** Asserts that the site holds nothing, and commits all three resources of this many default tasks. */
+    void assertCommittedTaskCount(String site, long expectedCount) {
+        TaskSpec.Builder task = createTask(TASK);
+        SiteView view = city.getSite(site);
+        assertThat(view.getHeld()).as("held at %s", site).isEqualTo(ResourceView.getDefaultInstance());
+        assertThat(view.getCommitted())
+                .as("committed at %s", site)
+                .isEqualTo(ResourceView.newBuilder()
+                        .setAcceleratorSlots(expectedCount * task.getAcceleratorSlots())
+                        .setMemoryMib(expectedCount * task.getMemoryMib())
+                        .setUplinkMbps(expectedCount * task.getUplinkMbps())
+                        .build());
+    }
+
+    /** Cuts the power of the whole site, restarts it and waits until every worker has a lease again. */
+    void restartSite(String site) {
+        List<SimulatedNode> nodes = city.listNodes(site);
+        nodes.forEach(SimulatedNode::cutPower);
+        nodes.forEach(node -> node.restart(DiskState.INTACT));
+        city.runUntil(() -> nodes.stream().allMatch(node -> node.getStatus().ready()), 30_000);
+    }
+}

@@ -1,0 +1,139 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_HELD;
+import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
+import static io.edgebid.lab.simulation.CityFixture.isTo;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.Bid;
+import io.edgebid.core.proto.Decline;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.CityFixture.FrameCapture;
+import io.edgebid.lab.simulation.Transmission;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Rounds, revised bids and prices. */
+class BiddingTest extends AbstractProtocolTest {
+    @ParameterizedTest
+    @EnumSource
+    void revisedBidWinsInLaterRound(HandoverForm form) {
+        city = CityFixture.builder()
+                .setPolicy(form.createPolicy(1))
+                .addSite(ORIGIN, 3, 0)
+                .addSite("competitor", 3, 0)
+                .addSite(createSiteWithOneWorker(HOST, 1))
+                .startCity();
+        // The competitor never sees its bid, so it holds the only slot until its deadline.
+        city.interceptFrames(hasMessage(SiteMessage::hasBid).and(isTo("competitor")));
+        var competing = city.startSubmit("competitor", createTask("competing"));
+        city.advanceMillis(600);
+        FrameCapture replies = city.recordFrames(isFrom(HOST).and(isTo(ORIGIN)));
+
+        Answer answer = city.submitTask(ORIGIN, createTask(TASK));
+
+        assertRefused(city.awaitAnswer(competing), REFUSAL_REASON_DEADLINE_EXCEEDED);
+        assertPlaced(answer, HOST);
+        assertThat(answer.getRoundCount()).isEqualTo(2);
+        Bid winningBid = listBids(replies).getFirst();
+        assertThat(winningBid.getRevision()).isEqualTo(1);
+        assertThat(replies.listMessages())
+                .map(SiteMessage::getDecline)
+                .filteredOn(decline ->
+                        decline.getAttempt().getId() == winningBid.getAttempt().getId())
+                .extracting(Decline::getReason, Decline::getRevisable)
+                .containsOnly(tuple(DECLINE_REASON_HELD, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, spare", "false, host"})
+    void cheapestBidderThatFillsUpLosesOnlyIfItReprices(boolean bidRevision, String expectedWinner) {
+        city = CityFixture.builder()
+                .setPolicy(HandoverForm.THREE_TRIP.createPolicy(2, bidRevision))
+                .addSite(ORIGIN, 3, 0)
+                .addSite(createSiteWithOneWorker(HOST, 10))
+                .addSite(createSiteWithOneWorker(SPARE, 10))
+                .addLink(ORIGIN, HOST, 40)
+                .addLink(ORIGIN, SPARE, 47)
+                .startCity();
+        placeTasks(SPARE, "local", 4, SPARE);
+        FrameCapture hostBids =
+                city.recordFrames(hasMessage(SiteMessage::hasBid).and(isFrom(HOST)));
+        var submission = city.startSubmit(ORIGIN, createTask(TASK));
+        hostBids.awaitFrame();
+
+        assertPlaced(city.submitTask(HOST, createTask("large").setAcceleratorSlots(8)), HOST);
+
+        assertPlaced(city.awaitAnswer(submission), expectedWinner);
+        assertThat(listBids(hostBids))
+                .filteredOn(bid -> !bid.getAccepted())
+                .extracting(Bid::getRevision)
+                .isEqualTo(bidRevision ? List.of(0, 1) : List.of(0));
+        assertThat(city.listHolds(HOST)).isEmpty();
+        assertThat(city.listHolds(SPARE)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void neighborThatAdvertisesMostCapacityAndDeclinesEverythingBlocksNoTask(HandoverForm form) {
+        city = CityFixture.builder()
+                .setPolicy(form.createPolicy(1))
+                .addSite(ORIGIN, 3, 0)
+                .addSite("full", 6, 16)
+                .addSites(HOST)
+                .startCity();
+        LoadReport emptyReport = city.recordFrames(
+                        isFrom("full").and(sent -> sent.frame().getEnvelope().hasReport()))
+                .awaitFrame()
+                .frame()
+                .getEnvelope()
+                .getReport();
+        replaceReports("full", emptyReport);
+        placeTasks("full", "local", 96, "full");
+        FrameCapture declines =
+                city.recordFrames(hasMessage(SiteMessage::hasDecline).and(isFrom("full")));
+
+        for (String taskId : createIds(TASK, 12)) {
+            Answer answer = city.submitTask(ORIGIN, createTask(taskId));
+            assertPlaced(answer, HOST);
+            assertThat(answer.getRoundCount()).isBetween(1, 2);
+        }
+
+        assertThat(emptyReport.getFreeSlotsList()).hasSize(6).containsOnly(16);
+        assertThat(declines.listFrames()).isNotEmpty();
+        assertCommittedTaskCount(HOST, 12);
+    }
+
+    /** Replaces each envelope of the site that has a load report by a copy with {@code report}. */
+    private void replaceReports(String site, LoadReport report) {
+        city.interceptFrames(isFrom(site).and(sent -> {
+            if (!sent.frame().getEnvelope().hasReport()) {
+                return false;
+            }
+            Frame.Builder frame = sent.frame().toBuilder();
+            frame.getEnvelopeBuilder().setReport(report);
+            Transmission copy = new Transmission(sent.sender(), sent.receiver(), frame.build());
+            city.getSimulation()
+                    .getEvents()
+                    .schedule(5_000_000, () -> city.getSimulation().getNetwork().deliverFrame(copy));
+            return true;
+        }));
+    }
+
+    private static List<Bid> listBids(FrameCapture capture) {
+        return capture.listMessages().stream()
+                .filter(SiteMessage::hasBid)
+                .map(SiteMessage::getBid)
+                .toList();
+    }
+}
