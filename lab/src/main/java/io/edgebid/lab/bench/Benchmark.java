@@ -59,7 +59,7 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
                     "the nodes in " + ClusterManifest.FILE_NAME + " are not those of the scenario's city");
         }
         OutputDirectory.prepare(output);
-        ReadinessMonitor.waitUntilReady(manifest, ReadinessMonitor.Condition.READY, () -> {}, progress);
+        ReadinessMonitor.waitUntilReached(ReadinessMonitor.Stage.CONNECTED, manifest, () -> {}, progress);
         try (RemoteCluster cluster = new RemoteCluster(manifest)) {
             List<HostClock> clocks =
                     cluster.listHosts().stream().map(cluster::measureClock).toList();

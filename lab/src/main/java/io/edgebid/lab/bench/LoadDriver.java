@@ -8,6 +8,7 @@ import io.edgebid.api.NodeHealth;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.FaultControl;
 import io.edgebid.lab.replay.ReplayTarget;
@@ -182,6 +183,16 @@ final class LoadDriver implements ReplayTarget {
     @Override
     public void applyLinkFaults(LinkFaults faults, Runnable onApplied) {
         runBlocking(() -> faultControl.applyLinkFaults(faults), onApplied);
+    }
+
+    /** Hundreds of cold JVMs that are all busy on one host starve each other until their leases lapse. */
+    @Override
+    public int getPreloadParallelism() {
+        long hostCount = manifest.nodes().stream()
+                .map(node -> node.apiUrl().getHost())
+                .distinct()
+                .count();
+        return Math.toIntExact(Math.ceilDiv(hostCount * Runtime.getRuntime().availableProcessors(), Site.VOTER_COUNT));
     }
 
     /** The preload has warmed the driver's request path; this keeps connection set-up and GC out of the waits. */

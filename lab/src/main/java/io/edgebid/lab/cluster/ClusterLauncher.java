@@ -48,7 +48,7 @@ public final class ClusterLauncher {
     public void startStoppedNodes(Path path) throws IOException, InterruptedException {
         ClusterDirectory directory = ClusterDirectory.open(path);
         try (FileChannel _ = directory.acquireLock()) {
-            launchNodes(directory, true, ReadinessMonitor.Condition.LIVE).detach();
+            launchNodes(directory, true, ReadinessMonitor.Stage.LIVE).detach();
         }
     }
 
@@ -68,7 +68,7 @@ public final class ClusterLauncher {
             Map<NodeId, NodeAddress> addresses =
                     ports.reserveAddresses(nodes, directory.root().toString().hashCode());
             new ClusterGenerator(spec, addresses, null, token).writeHost(directory, nodes);
-            return launchNodes(directory, newSessions, ReadinessMonitor.Condition.READY);
+            return launchNodes(directory, newSessions, ReadinessMonitor.Stage.CONNECTED);
         }
     }
 
@@ -81,7 +81,7 @@ public final class ClusterLauncher {
         }
     }
 
-    private Cluster launchNodes(ClusterDirectory directory, boolean newSessions, ReadinessMonitor.Condition condition)
+    private Cluster launchNodes(ClusterDirectory directory, boolean newSessions, ReadinessMonitor.Stage stage)
             throws IOException, InterruptedException {
         ClusterManifest manifest = ClusterManifest.read(directory.root());
         Map<Path, Long> runningPids = new HashMap<>();
@@ -105,7 +105,7 @@ public final class ClusterLauncher {
                 cluster.checkNodesAlive();
             }
             new ClusterManifest(manifest.token(), entries).write(directory.root());
-            ReadinessMonitor.waitUntilReady(manifest, condition, cluster::checkNodesAlive, progress);
+            ReadinessMonitor.waitUntilReached(stage, manifest, cluster::checkNodesAlive, progress);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();

@@ -1,85 +1,114 @@
 package io.edgebid.lab.cluster;
 
+import io.edgebid.api.NodeHealth;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.node.transport.ConnectionStatus;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Polls the health of a cluster's nodes while they start. */
+/** Polls a cluster's nodes while they start. */
 public final class ReadinessMonitor {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(200);
+    /** Bounds the total rate of polls, which take CPU time from the start-up. */
+    private static final Duration POLL_INTERVAL_PER_NODE = Duration.ofMillis(2);
+
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
-    /** Counted from when the number of ready nodes last reached a new maximum. */
+    /** Counted from the last progress. */
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
-    /** What every node must reach. */
-    public enum Condition {
+    /** The stages of a node's start-up, in order. */
+    public enum Stage {
+        STARTING,
         LIVE,
-        /** Ready, and done with the TLS handshakes that would otherwise compete with the first requests. */
-        READY
+        READY,
+        /** Also done with the TLS handshakes that would otherwise compete with the first requests. */
+        CONNECTED
     }
+
+    private record NodeState(NodeId node, Stage stage, int connectionCount) {}
 
     private ReadinessMonitor() {}
 
     /**
-     * Returns when every node meets {@code condition} in the same round of polls.
+     * Returns when every node has reached {@code stage} in the same round of polls.
      *
      * @param failureCheck runs before each round, and throws to abort
      */
-    public static void waitUntilReady(
-            ClusterManifest manifest, Condition condition, Runnable failureCheck, Consumer<String> progress)
+    public static void waitUntilReached(
+            Stage stage, ClusterManifest manifest, Runnable failureCheck, Consumer<String> progress)
             throws InterruptedException {
-        int nodeCount = manifest.nodes().size();
         long startNanos = System.nanoTime();
         Duration deadline = STALL_TIMEOUT;
         Duration nextProgressTime = PROGRESS_INTERVAL;
-        int maxReadyCount = 0;
+        long maxStepCount = 0;
         try (ClientTransport transport = new ClientTransport(1)) {
             Map<NodeId, SiteClient> clients = manifest.createNodeClients(transport);
             while (true) {
                 failureCheck.run();
-                List<NodeId> pending = listPendingNodes(clients, condition);
-                int readyCount = nodeCount - pending.size();
+                List<NodeState> states = pollNodes(clients);
+                List<NodeState> pending = states.stream()
+                        .filter(state -> state.stage().compareTo(stage) < 0)
+                        .toList();
+                long connectionCount =
+                        states.stream().mapToLong(NodeState::connectionCount).sum();
                 Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
                 if (pending.isEmpty() || elapsed.compareTo(nextProgressTime) > 0) {
-                    progress.accept(
-                            "%d of %d nodes up after %d s".formatted(readyCount, nodeCount, elapsed.toSeconds()));
+                    progress.accept("%d of %d nodes live, %d ready, %d peer connections"
+                            .formatted(
+                                    countReached(states, Stage.LIVE),
+                                    states.size(),
+                                    countReached(states, Stage.READY),
+                                    connectionCount / 2));
                     nextProgressTime = elapsed.plus(PROGRESS_INTERVAL);
                 }
                 if (pending.isEmpty()) {
                     return;
                 }
-                if (readyCount > maxReadyCount) {
-                    maxReadyCount = readyCount;
+                long stepCount = countReached(states, Stage.LIVE) + countReached(states, Stage.READY) + connectionCount;
+                if (stepCount > maxStepCount) {
+                    maxStepCount = stepCount;
                     deadline = elapsed.plus(STALL_TIMEOUT);
                 } else if (elapsed.compareTo(deadline) > 0) {
-                    throw new IllegalStateException("%d nodes, such as %s, are not ready after %d s; see their node.log"
-                            .formatted(pending.size(), pending.getFirst(), elapsed.toSeconds()));
+                    throw new IllegalStateException(
+                            "%d nodes, such as %s, did not finish starting in %d s; see their node.log"
+                                    .formatted(
+                                            pending.size(), pending.getFirst().node(), elapsed.toSeconds()));
                 }
-                Thread.sleep(POLL_INTERVAL);
+                Thread.sleep(MIN_POLL_INTERVAL.plus(POLL_INTERVAL_PER_NODE.multipliedBy(states.size())));
             }
         }
     }
 
-    private static List<NodeId> listPendingNodes(Map<NodeId, SiteClient> clients, Condition condition) {
-        Map<NodeId, CompletableFuture<Boolean>> results = new LinkedHashMap<>();
-        clients.forEach(
-                (node, client) -> results.put(node, probeNode(client, condition).exceptionally(_ -> false)));
-        results.values().removeIf(CompletableFuture::join);
-        return List.copyOf(results.keySet());
+    private static long countReached(List<NodeState> states, Stage stage) {
+        return states.stream()
+                .filter(state -> state.stage().compareTo(stage) >= 0)
+                .count();
     }
 
-    private static CompletableFuture<Boolean> probeNode(SiteClient client, Condition condition) {
+    private static List<NodeState> pollNodes(Map<NodeId, SiteClient> clients) {
+        List<CompletableFuture<NodeState>> polls = new ArrayList<>();
+        clients.forEach((node, client) -> polls.add(pollNode(node, client)));
+        return polls.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static CompletableFuture<NodeState> pollNode(NodeId node, SiteClient client) {
         return client.getHealth()
-                .thenCompose(health -> condition == Condition.READY && health.ready()
-                        ? client.post("/v1/connections", new ConnectionStatus(0, 0), ConnectionStatus.class)
-                                .thenApply(status -> status.connectedCount() == status.keptCount())
-                        : CompletableFuture.completedFuture(condition == Condition.LIVE));
+                .thenCompose(health -> client.post(
+                                "/v1/connections", new ConnectionStatus(0, 0), ConnectionStatus.class)
+                        .thenApply(status -> new NodeState(node, findStage(health, status), status.connectedCount())))
+                .exceptionally(_ -> new NodeState(node, Stage.STARTING, 0));
+    }
+
+    private static Stage findStage(NodeHealth health, ConnectionStatus connections) {
+        if (!health.ready()) {
+            return Stage.LIVE;
+        }
+        return connections.connectedCount() == connections.keptCount() ? Stage.CONNECTED : Stage.READY;
     }
 }

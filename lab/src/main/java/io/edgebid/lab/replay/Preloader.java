@@ -45,8 +45,15 @@ final class Preloader {
                     .computeIfAbsent(preload.get(index).event().site(), _ -> new ArrayDeque<>())
                     .add(index);
         }
+        // Each queue holds whole sites, one after another.
+        Queue<Queue<Integer>> queues = new ArrayDeque<>(indexesBySite.values());
+        while (queues.size() > target.getPreloadParallelism()) {
+            Queue<Integer> merged = queues.remove();
+            merged.addAll(queues.remove());
+            queues.add(merged);
+        }
         for (int count = 0; count < OPEN_REQUESTS_PER_SITE; count++) {
-            indexesBySite.values().forEach(this::submitNext);
+            queues.forEach(this::submitNext);
         }
     }
 

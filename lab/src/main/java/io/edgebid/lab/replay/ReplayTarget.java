@@ -25,6 +25,11 @@ public interface ReplayTarget {
     /** Copies the disks of running {@code nodes} for {@link ProcessFault#RESTART_STALE}. */
     void saveDisks(List<NodeId> nodes, Runnable onSaved);
 
+    /** Returns how many sites may receive their preload at the same time. */
+    default int getPreloadParallelism() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Called once, after {@link #saveDisks} and before the scenario's clock starts. */
     default void prepareTimedEvents(Runnable onPrepared) {
         onPrepared.run();
