@@ -7,6 +7,7 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.peer.EnvelopeRouter;
+import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
@@ -145,7 +146,13 @@ public final class SiteController {
 
     private void dispatch(String site, SiteMessage message) {
         switch (message.getBodyCase()) {
-            case ANNOUNCEMENT -> components.bidder.handleAnnouncement(site, message.getAnnouncement());
+            case ANNOUNCEMENT -> {
+                Announcement announcement = message.getAnnouncement();
+                if (!components.host.reportIfCompleted(
+                        site, announcement.getSpec().getId())) {
+                    components.bidder.handleAnnouncement(site, announcement);
+                }
+            }
             case BID -> components.manager.handleBid(site, message.getBid());
             case DECLINE -> components.manager.handleDecline(site, message.getDecline());
             case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());

@@ -7,6 +7,7 @@ import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Suspend;
+import java.util.List;
 
 /** The host's side of the handover. The origin's own tasks take the same path, without a site lease. */
 public final class Host {
@@ -18,6 +19,16 @@ public final class Host {
         this.context = context;
         this.supervisor = supervisor;
         this.reservations = context.getLedger().getReservations();
+    }
+
+    /**
+     * Returns whether the task has completed here, and if so tells the origin. After a partition, the origin may
+     * announce the task again before a lease renewal has reported that.
+     */
+    public boolean reportIfCompleted(String origin, String taskId) {
+        List<Reservation> completed = reservations.listCompleted(origin, taskId);
+        completed.forEach(supervisor::reportStatus);
+        return !completed.isEmpty();
     }
 
     public void handleConfirm(String origin, Confirm confirm) {

@@ -25,6 +25,12 @@ public final class ReservationTable {
 
     private record AttemptKey(String origin, long attemptId) {}
 
+    private record TaskKey(String origin, String taskId) {
+        static TaskKey of(Reservation reservation) {
+            return new TaskKey(reservation.getOrigin(), reservation.getSpec().getId());
+        }
+    }
+
     private final Capacity capacity;
     private final BiConsumer<CapacityChange.Kind, Reservation> changeListener;
     private final Map<Long, Reservation> byHoldId = new LinkedHashMap<>();
@@ -33,6 +39,7 @@ public final class ReservationTable {
     private final GroupIndex<String, Long, Reservation> holdsByOrigin = new GroupIndex<>();
     private final GroupIndex<String, Long, Reservation> hostedByOrigin = new GroupIndex<>();
     private final GroupIndex<Integer, Long, Reservation> hostedByMachine = new GroupIndex<>();
+    private final GroupIndex<TaskKey, Long, Reservation> completedByTask = new GroupIndex<>();
     private final SequencedMap<Long, Long> holdCreationNanos = new LinkedHashMap<>();
     private final SequencedSet<AttemptKey> tombstones = new LinkedHashSet<>();
 
@@ -115,6 +122,10 @@ public final class ReservationTable {
         return hostedByMachine.listRows(machine);
     }
 
+    public List<Reservation> listCompleted(String origin, String taskId) {
+        return completedByTask.listRows(new TaskKey(origin, taskId));
+    }
+
     void put(Reservation reservation, long creationNanos) {
         Long holdId = reservation.getHoldId();
         Reservation previous = byHoldId.put(holdId, reservation);
@@ -183,6 +194,9 @@ public final class ReservationTable {
             hostedByOrigin.put(reservation.getOrigin(), holdId, reservation);
             hostedByMachine.put(reservation.getMachine(), holdId, reservation);
         }
+        if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
+            completedByTask.put(TaskKey.of(reservation), holdId, reservation);
+        }
         account(reservation, 1);
     }
 
@@ -193,6 +207,9 @@ public final class ReservationTable {
         holdsByOrigin.remove(reservation.getOrigin(), holdId);
         hostedByOrigin.remove(reservation.getOrigin(), holdId);
         hostedByMachine.remove(reservation.getMachine(), holdId);
+        if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
+            completedByTask.remove(TaskKey.of(reservation), holdId);
+        }
         account(reservation, -1);
     }
 
