@@ -77,6 +77,13 @@ public final class FaultTimeline {
                 .toList();
     }
 
+    boolean hasCrash(String site, int machine, Interval interval) {
+        return streamMachineOutages(site)
+                .anyMatch(outage -> outage.machine() == machine
+                        && outage.isCrash()
+                        && outage.outage().overlaps(interval));
+    }
+
     boolean hasMachineOutage(String site, Interval interval) {
         return streamMachineOutages(site).anyMatch(machine -> machine.outage().overlaps(interval));
     }

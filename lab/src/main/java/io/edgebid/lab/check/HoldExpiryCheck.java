@@ -1,5 +1,7 @@
 package io.edgebid.lab.check;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import java.util.Objects;
@@ -56,11 +58,15 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
     private boolean mayPredateOutage(Reservation admission, Outage outage) {
         TaskTimeline task = run.getTask(admission.line().task());
         Interval beforeOutage = new Interval(outage.scheduledUs() - AnswerCheck.ANSWER_TIMEOUT_US, outage.appliedUs());
-        return task.requests().stream().anyMatch(request -> beforeOutage.contains(request.scheduledUs()))
-                || task.findExecutionBefore(outage.appliedUs())
-                        .filter(execution -> execution.endUs() + Execution.MAX_STEP_INTERVAL_US < outage.scheduledUs()
-                                || execution.stopUs() < outage.appliedUs())
-                        .isPresent();
+        boolean wasRunning = task.findExecutionBefore(outage.appliedUs())
+                .filter(execution -> execution.endUs() + Execution.MAX_STEP_INTERVAL_US >= outage.scheduledUs()
+                        && execution.stopUs() >= outage.appliedUs())
+                .isPresent();
+        return task.requests().stream()
+                .anyMatch(request -> request.scheduledUs() <= beforeOutage.endUs()
+                        && (!wasRunning
+                                || requireNonNullElse(request.answer().answeredUs(), Interval.NEVER)
+                                        >= beforeOutage.startUs()));
     }
 
     private void checkLeak(TaskTimeline task, Reservation commitment) {

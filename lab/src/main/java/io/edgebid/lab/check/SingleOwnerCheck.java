@@ -18,6 +18,8 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
     /** An origin revokes a site lease only after this much silence. */
     private static final long MIN_REVOCATION_US = 3_000_000;
 
+    private static final long MAX_FAILOVER_US = 1_000_000;
+
     void checkRun() {
         for (TaskTimeline task : run.getTasks()) {
             if (task.executions().size() > 1) {
@@ -126,13 +128,25 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         FaultTimeline faults = run.getFaults();
         List<Outage> outages = new ArrayList<>(faults.listMachineOutages(completed.site(), completed.machine()));
         outages.addAll(faults.listQuorumOutages(completed.site()));
-        outages.removeIf(outage -> !outage.overlaps(new Interval(completed.endUs(), releaseUs)));
+        // Later outages matter only if the release can be that of a lapsed lease instead of the completion.
+        if (outages.stream().noneMatch(outage -> outage.overlaps(new Interval(completed.endUs(), releaseUs)))) {
+            outages.clear();
+        }
+        outages.sort(Comparator.comparingLong(Outage::scheduledUs));
+        // A report that was still undelivered when its worker crashed is lost, however long the rerun then takes.
+        long reportDueUs = Math.min(releaseUs, Outage.extendDeadline(completed.endUs(), MAX_DELIVERY_US, outages));
+        if (faults.hasCrash(completed.site(), completed.machine(), new Interval(completed.endUs(), reportDueUs))) {
+            return true;
+        }
 
         Submit submit = task.findSubmit();
         if (submit != null && !submit.site().equals(completed.site())) {
             // A revocation may already be committed while the host still runs under its last grant.
+            // The silence that leads to it may begin with a failover, before the disconnection.
+            Interval beforeRerun = new Interval(completed.endUs() - FaultTimeline.MAX_LEASE_US, rerunUs);
+            boolean mayHaveFailover = faults.hasMachineOutage(completed.site(), beforeRerun);
             Interval revocationCauses =
-                    new Interval(completed.endUs() - FaultTimeline.MAX_LEASE_US, rerunUs - MIN_REVOCATION_US);
+                    beforeRerun.extendBy(0, (mayHaveFailover ? MAX_FAILOVER_US : 0) - MIN_REVOCATION_US);
             List<Outage> disconnections = faults.listDisconnections(submit.site(), completed.site());
             if (disconnections.stream().anyMatch(outage -> outage.overlaps(revocationCauses))) {
                 outages.addAll(disconnections);

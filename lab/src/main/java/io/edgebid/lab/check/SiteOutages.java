@@ -68,7 +68,7 @@ final class SiteOutages {
             observedOutages.stream()
                     .filter(outage -> outage.site().equals(site.id()))
                     .forEach(outage ->
-                            quorumOutages.add(new Outage(outage.startUs(), outage.startUs(), outage.endUs())));
+                            quorumOutages.add(new Outage(outage.startUs(), outage.leaderEndUs(), outage.endUs())));
         }
     }
 

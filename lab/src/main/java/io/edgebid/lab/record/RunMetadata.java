@@ -26,6 +26,10 @@ public record RunMetadata(
         this(processCount, clockErrorUs, endUs, null);
     }
 
-    /** A time during which faults left {@code site} without a majority of its voters. */
-    public record QuorumOutage(String site, long startUs, long endUs) {}
+    /**
+     * A time during which faults left {@code site} without a majority of its voters.
+     *
+     * @param leaderEndUs until when a leader still ran and took decisions, which may commit after the outage
+     */
+    public record QuorumOutage(String site, long startUs, long leaderEndUs, long endUs) {}
 }

@@ -87,8 +87,10 @@ final class FaultSchedule implements SimulationListener {
             for (Site site : city.getDirectory().getSites()) {
                 quorumMonitorsBySite.put(site.id(), new QuorumMonitor(city, site.id(), processes, quorumOutages::add));
             }
+            quorumMonitorsBySite.values().forEach(city::addListener);
             quorumMonitorsBySite.values().forEach(QuorumMonitor::detectOutage);
         }
+        city.addListener(this);
         events.scheduleAt(endNanos, triggers::clear);
         for (SimulatedNode node : city.listNodes()) {
             node.backUpDisk();

@@ -5,14 +5,20 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.SimulationListener;
+import io.edgebid.lab.simulation.Transmission;
+import io.edgebid.node.proto.Member;
+import io.edgebid.node.proto.RaftEntry;
+import io.edgebid.node.proto.RaftPacket;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Observes when faults leave a site without a majority of healthy voters. The checker cannot infer that from the
  * history once faults overlap with membership changes.
  */
-final class QuorumMonitor {
+final class QuorumMonitor implements SimulationListener {
     private static final long POLL_INTERVAL_NANOS = Timing.fromMillis(50);
     /** A site that has no quorum this long after its last repair is at fault itself, and gets no excuse. */
     private static final long MAX_RECOVERY_US = 5_000_000;
@@ -22,7 +28,14 @@ final class QuorumMonitor {
     private final List<SimulatedNode> nodes;
     private final ProcessFaults faults;
     private final Consumer<QuorumOutage> onOutage;
+    /** A removal takes effect when it is appended, before the removed voter can know of it. */
+    private IntPredicate isMember = _ -> true;
+
+    private long groupEpoch;
     private boolean polling;
+    private long startUs;
+    private long lastFaultUs;
+    private long leaderEndUs;
 
     QuorumMonitor(SimulatedCity city, String site, ProcessFaults faults, Consumer<QuorumOutage> onOutage) {
         this.city = city;
@@ -35,25 +48,54 @@ final class QuorumMonitor {
     /** Called after each fault, so that an outage can begin with nothing else. */
     void detectOutage() {
         if (!polling && !hasQuorum()) {
-            pollSite(city.getEvents().getNowUs(), city.getEvents().getNowUs());
+            startUs = city.getEvents().getNowUs();
+            lastFaultUs = startUs;
+            leaderEndUs = startUs;
+            pollSite();
         }
     }
 
-    private void pollSite(long startUs, long previousFaultUs) {
-        long nowUs = city.getEvents().getNowUs();
-        long faultUs = isNetworkReliable() && nodes.stream().allMatch(faults::isHealthy) ? previousFaultUs : nowUs;
-        polling = !hasQuorum() && nowUs - faultUs < MAX_RECOVERY_US;
-        if (polling) {
-            city.getEvents().schedule(POLL_INTERVAL_NANOS, () -> pollSite(startUs, faultUs));
-        } else {
-            onOutage.accept(new QuorumOutage(site, startUs, nowUs));
+    @Override
+    public void onSend(Transmission transmission, boolean completed) {
+        if (completed
+                || !transmission.frame().hasReplication()
+                || !transmission.sender().site().equals(site)) {
+            return;
         }
+        RaftPacket packet = transmission.parseReplication().getRaft();
+        if (packet.getGroup().getEpoch() > groupEpoch) {
+            groupEpoch = packet.getGroup().getEpoch();
+            isMember = _ -> true;
+        }
+        for (RaftEntry entry : packet.getEntriesList()) {
+            if (entry.hasMembershipChange() && entry.getIndex() > packet.getCommitIndex()) {
+                List<Member> voters = entry.getMembershipChange().getResult().getVotersList();
+                isMember = node -> voters.stream().anyMatch(voter -> voter.getNode() == node);
+            }
+        }
+    }
+
+    private void pollSite() {
+        long nowUs = city.getEvents().getNowUs();
+        if (!isNetworkReliable() || !nodes.stream().allMatch(faults::isHealthy)) {
+            lastFaultUs = nowUs;
+        }
+        polling = !hasQuorum() && nowUs - lastFaultUs < MAX_RECOVERY_US;
+        if (!polling) {
+            onOutage.accept(new QuorumOutage(site, startUs, leaderEndUs, nowUs));
+            return;
+        }
+        if (city.findLeader(site).isPresent()) {
+            leaderEndUs = nowUs + POLL_INTERVAL_NANOS / 1000;
+        }
+        city.getEvents().schedule(POLL_INTERVAL_NANOS, this::pollSite);
     }
 
     private boolean hasQuorum() {
         return isNetworkReliable()
                 && nodes.stream()
                                 .filter(node -> faults.isHealthy(node)
+                                        && isMember.test(node.getId().index())
                                         && node.getStatus().voter())
                                 .count()
                         > Site.VOTER_COUNT / 2;

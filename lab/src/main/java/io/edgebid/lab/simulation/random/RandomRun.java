@@ -50,7 +50,6 @@ public record RandomRun(long seed, List<String> failures, List<String> coverageN
         SimulatedReplay replay =
                 new SimulatedReplay(city, new IdempotencyCheck(city, random.split(), coverage, failures::add), () -> {
                     city.addListener(coverage);
-                    city.addListener(faults);
                     faults.start(Timing.fromMillis(durationMs));
                 });
         List<HistoryLine> history = new ArrayList<>();
