@@ -41,7 +41,8 @@ duplicate arrives. Confirms and statuses quote the hold id, which is never reuse
 Tombstones remain, to save that wasted hold.
 
 **A provisional answer.** Committing `started: false` at 1.9 s leaves no time for a failover, so a second fault would
-give `unknown`. It is committed at 1.3 s and handed to the gateway, which uses it only if nothing better arrives.
+give `unknown`. We committed it at 1.3 s and handed it to the gateway, to be used only if nothing better arrived. The
+simulator then showed two answers under one key, and the mechanism was removed (`simulator.md`).
 
 ## A wrong guess
 

@@ -25,6 +25,8 @@ final class RequestHandler {
     private static final long REMOVAL_SILENCE = Timing.fromMillis(7000);
 
     private static final long CANCEL_POLL_INTERVAL = Timing.fromMillis(5);
+    /** Lets the task of a request that arrives late, as after a failover, start too. */
+    private static final long MIN_START_TIMEOUT = Timing.fromMillis(200);
 
     private final LeaderContext context;
     private final Components components;
@@ -57,7 +59,7 @@ final class RequestHandler {
                         open -> offload(request.getOffloadTaskId(), open, firstSentNanos));
             case SHED_TASK_COUNT -> executeOnce(caller, request, open -> planShed(request.getShedTaskCount(), open));
             case CANCEL_TASK_ID ->
-                executeOnce(caller, request, open -> cancel(request.getCancelTaskId(), open, firstSentNanos));
+                cancel(request.getCancelTaskId(), executeOnce(caller, request, _ -> {}), firstSentNanos);
             case REMOVE_SITE_ID ->
                 executeOnce(caller, request, open -> requests.answer(open, removeSite(request.getRemoveSiteId())));
             case GET_TASK_ID -> answerRead(caller, views.describeTask(request.getGetTaskId()));
@@ -80,7 +82,7 @@ final class RequestHandler {
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setFingerprint(computeFingerprint(request))
                 .build();
-        if (requests.open(open, caller, context.getNowNanos() - request.getAgeNanos())) {
+        if (requests.open(open, caller)) {
             operation.accept(open);
         }
         return open;
@@ -89,9 +91,20 @@ final class RequestHandler {
     private void executePlacement(
             RequestTable.Caller caller, ClientRequest request, String taskId, Consumer<OpenRequest> operation) {
         OpenRequest open = executeOnce(caller, request, operation);
-        context.schedule(
-                Timing.SUSPENSION_DEADLINE - request.getAgeNanos(),
-                () -> components.origin.answerProvisionally(taskId, open));
+        if (!requests.isOpen(open)) {
+            return;
+        }
+        long firstSentNanos = context.getNowNanos() - request.getAgeNanos();
+        // After a failover a younger copy may have opened the request, and this one's deadline is earlier.
+        context.scheduleAt(
+                firstSentNanos + Timing.SUSPENSION_DEADLINE, () -> components.moves.refuseOverdue(taskId, open));
+        long deadlineNanos = firstSentNanos + Timing.START_DEADLINE;
+        context.scheduleAt(
+                Math.clamp(
+                        context.getNowNanos() + MIN_START_TIMEOUT,
+                        firstSentNanos + Timing.FAULTY_START_DEADLINE,
+                        deadlineNanos),
+                () -> components.origin.answerUnstarted(taskId, open, deadlineNanos));
     }
 
     private void submit(SubmitTask submission, OpenRequest request, long firstSentNanos) {
@@ -136,9 +149,12 @@ final class RequestHandler {
 
     /**
      * Answers once the host has freed the capacity, or at the deadline with the host still named. The cancellation is
-     * durable either way.
+     * durable either way. Every copy of the request polls, since each has its own deadline.
      */
     private void cancel(String taskId, OpenRequest request, long firstSentNanos) {
+        if (!requests.isOpen(request)) {
+            return;
+        }
         TaskRecord task = tasks.findById(taskId);
         boolean overdue = context.getAge(firstSentNanos) >= Timing.DECISION_DEADLINE;
         // A placement that is already decided starts first, since its answer says so unless there is a fault.

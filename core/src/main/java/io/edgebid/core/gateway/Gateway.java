@@ -29,7 +29,6 @@ public final class Gateway {
         final long firstSentNanos;
         final Consumer<ClientReply> onReply;
         long forwardNanos;
-        ClientReply fallbackReply = NO_LEADER;
 
         Call(long id, ClientRequest request, long firstSentNanos, Consumer<ClientReply> onReply) {
             this.id = id;
@@ -79,16 +78,11 @@ public final class Gateway {
     }
 
     public void handleReply(ForwardedReply forwarded, long nowNanos) {
-        Call call = callsById.get(forwarded.getCallId());
+        Call call = callsById.remove(forwarded.getCallId());
         if (call == null) {
             return;
         }
         ClientReply reply = forwarded.getReply();
-        if (forwarded.getProvisional()) {
-            call.fallbackReply = reply;
-            return;
-        }
-        callsById.remove(call.id);
         if (reply.hasShedPlan()) {
             offloadAll(call, reply.getShedPlan().getTaskIdsList(), nowNanos);
         } else {
@@ -104,7 +98,7 @@ public final class Gateway {
         for (Call call : List.copyOf(callsById.values())) {
             if (nowNanos - call.firstSentNanos >= Timing.ANSWER_DEADLINE) {
                 callsById.remove(call.id);
-                call.onReply.accept(call.fallbackReply);
+                call.onReply.accept(NO_LEADER);
             } else if (nowNanos - call.forwardNanos >= RESEND_INTERVAL) {
                 forward(call, nowNanos);
             }

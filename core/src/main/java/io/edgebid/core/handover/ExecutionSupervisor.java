@@ -9,6 +9,7 @@ import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseGrant;
@@ -72,11 +73,18 @@ public final class ExecutionSupervisor {
             boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             if (reservation == null) {
+                if (status.hasAssignment()) {
+                    reportLateCompletion(status.getAssignment());
+                }
                 workers.forgetExecution(node, status.getExecutionId());
             } else if (running) {
                 recordProgress(reservation, status);
             } else {
                 update(endExecution(reservation, status));
+                if (status.hasAssignment()) {
+                    // Or the next heartbeat would repeat the completion as a late one.
+                    workers.forgetExecution(node, status.getExecutionId());
+                }
                 context.endTransaction();
             }
         }
@@ -196,6 +204,18 @@ public final class ExecutionSupervisor {
         scheduleRetry(reservation);
     }
 
+    /** The worker was cut off until its lease was over. The status names no attempt, so it frees no capacity by itself. */
+    private void reportLateCompletion(Assignment assignment) {
+        context.send(
+                assignment.getOrigin(),
+                SiteMessage.newBuilder()
+                        .setStatus(PlacementStatus.newBuilder()
+                                .setAttempt(Attempt.newBuilder()
+                                        .setTaskId(assignment.getSpec().getId()))
+                                .setEpoch(FencingToken.getEpoch(assignment.getFencingToken()))
+                                .setPhase(PlacementPhase.PLACEMENT_PHASE_COMPLETED)));
+    }
+
     private void recordProgress(Reservation reservation, ExecutionStatus status) {
         ExecutionStatus previous = progressByExecutionId.get(status.getExecutionId());
         if (previous != null
@@ -272,6 +292,9 @@ public final class ExecutionSupervisor {
             case RESERVATION_STATE_HELD, RESERVATION_STATE_AWARDED, RESERVATION_STATE_FORWARDING, UNRECOGNIZED ->
                 throw new IllegalStateException("a reservation in state " + reservation.getState() + " has no status");
         };
+        if (phase == PlacementPhase.PLACEMENT_PHASE_COMPLETED) {
+            status.setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
+        }
         return status.setPhase(phase).setCheckpoint(reservation.getCheckpoint()).build();
     }
 }

@@ -119,6 +119,16 @@ public final class MoveCoordinator {
         }
     }
 
+    /** Refuses the request unless it has been decided. A hold that its negotiation still wins expires. */
+    public void refuseOverdue(String taskId, OpenRequest request) {
+        Move move = movesByTaskId.get(taskId);
+        if (move != null
+                && move.request != null
+                && move.request.getIdempotencyKey().equals(request.getIdempotencyKey())) {
+            refuse(move, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, List.of());
+        }
+    }
+
     /** Returns whether the status completed a move. If not, it is for {@link Origin#handleStatus}. */
     public boolean handleSuspension(String site, PlacementStatus status) {
         Move move = movesByTaskId.get(status.getAttempt().getTaskId());

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Origin implements SiteLeaseGrantor.Listener {
     private static final long RESEND_SLACK = Timing.fromMillis(150);
+    private static final long START_POLL_INTERVAL = Timing.fromMillis(50);
 
     private final LeaderContext context;
     private final PeerTable peers;
@@ -76,7 +77,13 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         boolean current = status.getEpoch() == task.getEpoch() && !TaskTable.hasEnded(task);
         switch (status.getPhase()) {
             case PLACEMENT_PHASE_GONE -> handleGone(task);
-            case PLACEMENT_PHASE_COMPLETED -> end(task, TaskState.TASK_STATE_COMPLETED);
+            case PLACEMENT_PHASE_COMPLETED -> {
+                // If the report of its start was lost, an open request is answered from this one.
+                Placement.Builder completed = task.getPlacement().toBuilder()
+                        .setMachine(status.getMachine())
+                        .setFencingToken(status.getFencingToken());
+                end(task.toBuilder().setPlacement(completed).build(), TaskState.TASK_STATE_COMPLETED);
+            }
             case PLACEMENT_PHASE_RETURNED -> takeBack(task, status);
             case PLACEMENT_PHASE_SUSPENDED -> {
                 if (current && leases.isRevoked(site)) {
@@ -118,11 +125,25 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
     }
 
-    /** Gives the request of a task that is placed but has not started its provisional answer. */
-    public void answerProvisionally(String taskId, OpenRequest request) {
+    /**
+     * Answers the request of a task that is placed but has not started. With evidence of a fault it does so now, while a
+     * failover still fits before the deadline. A host that may only be busy has until {@code deadlineNanos}.
+     */
+    public void answerUnstarted(String taskId, OpenRequest request, long deadlineNanos) {
         TaskRecord task = tasks.findById(taskId);
-        if (task != null && task.getRequest().getIdempotencyKey().equals(request.getIdempotencyKey())) {
-            requests.answerProvisionally(task.getRequest(), Placements.createPlacedReply(task, false));
+        if (task == null || !task.getRequest().getIdempotencyKey().equals(request.getIdempotencyKey())) {
+            return;
+        }
+        String host = task.getPlacement().getSite();
+        if (context.getNowNanos() >= deadlineNanos
+                || task.getPlacement().getConfirmed()
+                || context.isLocal(host)
+                || peers.isSilent(peers.getPeer(host))) {
+            save(answerPlaced(task.toBuilder(), false));
+        } else {
+            context.scheduleAt(
+                    Math.min(deadlineNanos, context.getNowNanos() + START_POLL_INTERVAL),
+                    () -> answerUnstarted(taskId, request, deadlineNanos));
         }
     }
 
@@ -224,8 +245,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** The host has released the task, or its hold expired before the confirm arrived. */
     private void handleGone(TaskRecord task) {
         OpenRequest request = task.getRequest();
-        if (!task.hasRequest() || requests.isAnswered(request)) {
-            abandonPlacement(answerPlaced(task.toBuilder(), false));
+        if (!task.hasRequest()) {
+            abandonPlacement(task.toBuilder());
             return;
         }
         String taskId = task.getSpec().getId();

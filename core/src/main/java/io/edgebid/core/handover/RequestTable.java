@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.OutcomeTable;
 import io.edgebid.core.model.Replies;
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ForwardedReply;
@@ -34,7 +33,7 @@ public final class RequestTable {
     }
 
     /** Returns whether the request is new and must be executed. A duplicate gets, or waits for, the original's reply. */
-    public boolean open(OpenRequest request, Caller caller, long firstSentNanos) {
+    public boolean open(OpenRequest request, Caller caller) {
         String key = request.getIdempotencyKey();
         Entry entry = openByKey.get(key);
         StoredOutcome stored = outcomes.findByKey(key);
@@ -47,7 +46,7 @@ public final class RequestTable {
                             "this idempotency key was used for a different request"));
             return false;
         }
-        if (entry == null && stored != null) {
+        if (stored != null) {
             sendReply(caller, parseReply(stored));
             return false;
         }
@@ -60,10 +59,13 @@ public final class RequestTable {
                             "this site is at its limit of stored request outcomes; retry later"));
             return false;
         }
-        if (getEntry(request).callers().add(caller)) {
-            context.scheduleAt(firstSentNanos + Timing.START_DEADLINE, () -> finalizeProvisionalReply(key));
-        }
+        getEntry(request).callers().add(caller);
         return entry == null;
+    }
+
+    public boolean isOpen(OpenRequest request) {
+        Entry entry = openByKey.get(request.getIdempotencyKey());
+        return entry != null && entry.fingerprint() == request.getFingerprint();
     }
 
     /** Stores the reply and sends it, unless the request has been answered already. */
@@ -76,41 +78,17 @@ public final class RequestTable {
     }
 
     public void sendReply(Caller caller, ClientReply reply) {
-        send(caller, ForwardedReply.newBuilder().setReply(reply));
+        context.sendToNode(
+                caller.node(),
+                Frame.newBuilder()
+                        .setReply(ForwardedReply.newBuilder()
+                                .setCallId(caller.callId())
+                                .setReply(reply)));
     }
 
     /** Takes over a request that an earlier leader placed but did not answer. */
     void reopen(OpenRequest request) {
-        if (!isAnswered(request)) {
-            getEntry(request);
-        }
-    }
-
-    /** Returns whether a client may have seen a reply to the request, if only a provisional one. */
-    boolean isAnswered(OpenRequest request) {
-        return outcomes.findByKey(request.getIdempotencyKey()) != null;
-    }
-
-    /**
-     * Stores the reply that stands if no better one comes in time. The gateways keep it, so that a failover just before
-     * the deadline still leaves them an answer.
-     */
-    void answerProvisionally(OpenRequest request, ClientReply reply) {
-        Entry entry = openByKey.get(request.getIdempotencyKey());
-        if (entry != null) {
-            store(request, reply);
-            entry.callers()
-                    .forEach(caller -> send(
-                            caller, ForwardedReply.newBuilder().setReply(reply).setProvisional(true)));
-        }
-    }
-
-    private void finalizeProvisionalReply(String key) {
-        StoredOutcome stored = outcomes.findByKey(key);
-        Entry entry = stored == null ? null : openByKey.remove(key);
-        if (stored != null && entry != null) {
-            entry.callers().forEach(caller -> sendReply(caller, parseReply(stored)));
-        }
+        getEntry(request);
     }
 
     private Entry getEntry(OpenRequest request) {
@@ -124,10 +102,6 @@ public final class RequestTable {
                         .setIdempotencyKey(request.getIdempotencyKey())
                         .setFingerprint(request.getFingerprint())
                         .setReply(reply.toByteString())));
-    }
-
-    private void send(Caller caller, ForwardedReply.Builder reply) {
-        context.sendToNode(caller.node(), Frame.newBuilder().setReply(reply.setCallId(caller.callId())));
     }
 
     private static ClientReply parseReply(StoredOutcome stored) {

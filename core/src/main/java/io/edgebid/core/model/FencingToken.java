@@ -10,4 +10,8 @@ public final class FencingToken {
     public static long of(long epoch, int startCount) {
         return epoch * (MAX_START_COUNT + 1) + startCount;
     }
+
+    public static long getEpoch(long token) {
+        return token / (MAX_START_COUNT + 1);
+    }
 }

@@ -6,7 +6,9 @@ public final class Timing {
     public static final long DECISION_DEADLINE = fromMillis(1200);
     /** Age of a request at which the origin stops waiting for the source to suspend the task. */
     public static final long SUSPENSION_DEADLINE = fromMillis(1300);
-    /** Age of a request at which a placed task that has not started is answered as such. */
+    /** Age of a request at which a placed task that a fault keeps from starting is answered as not started. */
+    public static final long FAULTY_START_DEADLINE = fromMillis(1400);
+    /** The same, with no evidence of a fault. */
     public static final long START_DEADLINE = fromMillis(1800);
     /** Age of a request at which the node that received it stops waiting for the leader. */
     public static final long ANSWER_DEADLINE = fromMillis(1870);

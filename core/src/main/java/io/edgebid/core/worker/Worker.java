@@ -76,12 +76,15 @@ public final class Worker {
         }
 
         ExecutionStatus describe(ExecutionPhase phase, ByteString state) {
-            return ExecutionStatus.newBuilder()
+            ExecutionStatus.Builder status = ExecutionStatus.newBuilder()
                     .setExecutionId(assignment.getExecutionId())
                     .setPhase(phase)
                     .setCheckpoint(
-                            Checkpoint.newBuilder().setElapsedMs(getElapsedMs()).setState(state))
-                    .build();
+                            Checkpoint.newBuilder().setElapsedMs(getElapsedMs()).setState(state));
+            if (phase == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
+                status.setAssignment(assignment);
+            }
+            return status.build();
         }
 
         ExecutionStatus describeProgress() {

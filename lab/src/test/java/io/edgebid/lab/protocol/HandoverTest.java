@@ -65,7 +65,8 @@ class HandoverTest extends AbstractProtocolTest {
         assertThat(city.offloadTask(ORIGIN, TASK))
                 .extracting(Answer::getOutcome, Answer::getSite, Answer::getStarted)
                 .containsExactly(OUTCOME_PLACED, HOST, false);
-        city.advanceMillis(700);
+        city.advanceMillis(1100);
+        assertThat(city.listHolds(HOST)).isEmpty();
         confirms.deliverFrames();
         city.advanceMillis(100);
 

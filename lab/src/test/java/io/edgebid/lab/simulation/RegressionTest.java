@@ -2,9 +2,14 @@ package io.edgebid.lab.simulation;
 
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -12,12 +17,18 @@ import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The failures that random seeds found, each reduced to its cause. */
 class RegressionTest {
+    private static final ClientRequest OFFLOAD = ClientRequest.newBuilder()
+            .setIdempotencyKey("key")
+            .setOffloadTaskId("camera")
+            .build();
+
     @Test
     void submissionThatStartedBeforeFailoverIsAnsweredAsPlaced() {
         CityFixture city = CityFixture.builder().addSite("a", 4, 1).startCity();
@@ -59,6 +70,84 @@ class RegressionTest {
         }
 
         assertThat(city.listExecutions("camera-0")).hasSize(1);
+    }
+
+    @Test
+    void gatewayThatLosesItsLeaderNeverContradictsTheStoredAnswer() {
+        CityFixture city =
+                CityFixture.builder().addSite("a", 4, 1).addSites("b").startCity();
+        city.submitPinnedTask("a", createTask("camera"), 0);
+        FrameCapture statuses = city.interceptFrames(
+                isFrom("b").and(hasMessage(message -> message.hasStatus() || message.hasLeaseRequest())));
+        var firstReply = new CompletableFuture<ClientReply>();
+        city.getNode("a", 3).sendRequest(OFFLOAD, firstReply::complete);
+        city.advanceMillis(1350);
+
+        city.isolateNode(city.getNode("a", 3));
+        statuses.deliverFrames();
+
+        ClientReply storedReply = city.awaitReply(city.startRequest("a", OFFLOAD.toBuilder()));
+        assertThat(storedReply.getAnswer().getStarted()).isTrue();
+        assertThat(city.awaitReply(firstReply))
+                .matches(reply -> RequestSender.isUnavailable(reply) || reply.equals(storedReply));
+    }
+
+    @Test
+    void youngerDuplicateDoesNotPostponeTheAnswer() {
+        CityFixture city = CityFixture.builder().addSites("a", "b").startCity();
+        city.submitTask("a", createTask("camera"));
+        city.interceptFrames(hasMessage(SiteMessage::hasBid));
+        city.getLeader("a").sendRequest(OFFLOAD, _ -> {});
+        city.advanceMillis(10);
+
+        var olderReply = new CompletableFuture<ClientReply>();
+        city.getLeader("a")
+                .sendRequest(OFFLOAD.toBuilder().setAgeNanos(1_500_000_000).build(), olderReply::complete);
+
+        assertThat(city.awaitAnswer(olderReply).getReason()).isEqualTo(RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+    }
+
+    @Test
+    void completionOnIsolatedWorkerCountsAfterItsLeaseIsOver() {
+        CityFixture city = CityFixture.builder().addSite("a", 4, 1).startCity();
+        for (int machine = 0; machine < 3; machine++) {
+            city.submitPinnedTask("a", createTask("voter-" + machine), machine);
+        }
+        city.submitTask("a", createTask("chat").setDurationMs(1000));
+        city.isolateNode(city.getNode("a", 3));
+        city.advanceMillis(6000);
+
+        city.healCuts();
+        city.advanceMillis(3000);
+
+        assertThat(city.getTask("a", "chat").getState()).isEqualTo(TaskState.TASK_STATE_COMPLETED);
+        assertThat(city.listExecutions("chat")).hasSize(1);
+    }
+
+    @Test
+    void answerFromCompletionNamesTheMachineThatRanTheTask() {
+        CityFixture city =
+                CityFixture.builder().addSite("a", 3, 0).addSite("b", 3, 1).startCity();
+        FrameCapture bids = city.recordFrames(hasMessage(SiteMessage::hasBid));
+        FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+        city.interceptFrames(hasMessage(message -> message.hasLeaseRequest()
+                || (message.hasStatus()
+                        && message.getStatus().getPhase() != PlacementPhase.PLACEMENT_PHASE_COMPLETED)));
+        var submission = city.startSubmit("a", createTask("chat").setDurationMs(50));
+        confirms.awaitFrame();
+        int heldMachine = bids.listMessages().getLast().getBid().getMachine();
+        // A new leader that never hears from the held machine starts the task on another.
+        city.interceptFrames(isFrom("b")
+                .and(frame ->
+                        frame.sender().index() == heldMachine && frame.frame().hasWorkerReport()));
+        city.getLeader("b").kill();
+        city.advanceMillis(600);
+
+        confirms.deliverFrames();
+
+        assertThat(city.awaitAnswer(submission).getMachine())
+                .isNotEqualTo(heldMachine)
+                .isEqualTo(city.listExecutions("chat").getFirst().machine());
     }
 
     @ParameterizedTest

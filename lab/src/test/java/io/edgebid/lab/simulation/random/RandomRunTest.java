@@ -3,10 +3,25 @@ package io.edgebid.lab.simulation.random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class RandomRunTest {
+    @Test
+    void firstSeedsPassAndReachMostSituations() {
+        List<String> failures = new ArrayList<>();
+
+        Map<String, Long> runCounts = new SeedRange(1, 250)
+                .simulateAll(
+                        run -> run.failures().forEach(failure -> failures.add("seed " + run.seed() + ": " + failure)));
+
+        assertThat(failures).isEmpty();
+        assertThat(runCounts.values()).filteredOn(count -> count > 0).hasSizeGreaterThan(runCounts.size() * 3 / 4);
+    }
+
     @Test
     void sameSeedGivesSameTrace() {
         long previousHash = 0;
