@@ -1,0 +1,177 @@
+"""Checks the record of a `bench` run literally against the public record format and the scenario."""
+
+import collections
+import gzip
+import itertools
+import json
+import math
+
+import node_checks
+from city import RESOURCES, City
+from records import (ANSWER_DEADLINE_US, SECOND_US, STEP_PERIOD_US, build_executions, compute_percentiles,
+                     read_directory, read_json_lines)
+
+PROCESS_FAULTS = ("kill", "pause", "resume", "restart", "isolate")
+LINK_FAULTS = ("partition", "heal", "set_link")
+UNDONE_BY = {"kill": "restart", "pause": "resume", "isolate": "heal", "partition": "heal"}
+REQUEST_KEYS = {"scheduled_us", "answered_us", "outcome", "host", "started", "reason"}
+FAULT_KEYS = {"scheduled_us", "applied_us", "machines", "was_voter"}
+REPORT_NUMBERS = ("request_count", "placed_count", "refused_count", "unknown_count", "messages_per_request",
+                  "background_messages_per_site_per_second", "holds_per_placement", "process_count", "clock_error_us")
+
+
+def read_workload(scenario):
+    path = scenario / "workload.jsonl"
+    data = path.read_bytes() if path.exists() else gzip.decompress((scenario / "workload.jsonl.gz").read_bytes())
+    return [json.loads(line) for line in data.decode("utf-8-sig").splitlines() if line.strip()]
+
+
+class BenchRecord:
+    def __init__(self, directory, scenario):
+        self.city, self.workload = City(scenario / "city.json"), read_workload(scenario)
+        self.history = read_json_lines(directory / "history.jsonl")
+        self.execution_files = read_directory(directory / "executions")
+        self.ledgers = read_directory(directory / "ledger")
+        self.report = json.loads((directory / "report.json").read_text())
+
+    def run_checks(self, findings):
+        BenchChecker(self, findings).check_all()
+
+
+class BenchChecker:
+    def __init__(self, record, findings):
+        self.record, self.findings, self.require = record, findings, findings.require
+        history = record.history
+        self.executions = build_executions(record.execution_files)
+        self.tasks = {line["task"]: line for line in history if line["op"] == "submit"}
+        self.requests = [line for line in history if line["op"] in ("submit", "offload")]
+        self.timed_requests = [line for line in self.requests if line["op"] == "offload" or "at_ms" in line]
+        self.end_us = max(line["scheduled_us"] for line in history) + 10 * SECOND_US
+        self.faults = [line | {"end_us": min(
+            (other["applied_us"] for other in history
+             if other["op"] == UNDONE_BY[line["op"]] and other["applied_us"] >= line["applied_us"]
+             and (other["op"] == "heal" or other["site"] == line["site"] and {*other["machines"]} & {*line["machines"]})),
+            default=math.inf)} for line in history if line["op"] in UNDONE_BY]
+
+    def check_all(self):
+        record, findings = self.record, self.findings
+        self._check_history_format()
+        self.require(record.ledgers.keys() == record.city.machines.keys(), "format.ledger_files", *record.ledgers)
+        node_checks.check_execution_files(findings, record.execution_files, lambda site, *interval: any(
+            (fault["op"], fault.get("site")) == ("pause", site) for fault in self._find_faults(*interval)))
+        node_checks.check_executions(findings, record.city, self.tasks, self.executions, self._describe_faults)
+        usage, commits = node_checks.check_ledgers(findings, record.city, record.ledgers, self.end_us, self._lacked_quorum)
+        node_checks.check_commitments(findings, self.tasks, self.executions, commits)
+        self._check_preload()
+        for line in self.requests:
+            self._check_outcome(line)
+        for line in self.timed_requests:
+            deadline_us = line["scheduled_us"] + ANSWER_DEADLINE_US
+            self.require(line["outcome"] in ("placed", "refused") and line["answered_us"] <= deadline_us, "P4.deadline",
+                         line, excuse=self._lacked_quorum(line["site"], line["scheduled_us"], deadline_us) and "no quorum")
+        self._check_final_state(usage)
+        self._check_report()
+
+    def _find_faults(self, start_us, end_us):
+        return [fault for fault in self.faults if fault["scheduled_us"] <= end_us and start_us <= fault["end_us"]]
+
+    def _describe_faults(self, start_us, end_us, sites):
+        return [fault for fault in self._find_faults(start_us, end_us) if {*sites} & {*fault.get("sites", [fault.get("site")])}]
+
+    def _lacked_quorum(self, site, start_us, end_us):
+        faults = [fault for fault in self._find_faults(start_us, end_us) if fault.get("site") == site and fault["was_voter"]]
+        return len(faults) > 1 or any(fault["machine"] == "all" for fault in faults)
+
+    def _check_history_format(self):
+        remaining = iter(self.record.history)
+        for event in self.record.workload:
+            if not self.require(any(event.items() <= line.items() for line in remaining), "format.history_event", event):
+                break
+        for line in self.record.history:
+            expected = FAULT_KEYS if line["op"] in PROCESS_FAULTS + LINK_FAULTS else REQUEST_KEYS
+            self.require(expected <= line.keys(), "format.history_keys", f"missing {expected - line.keys()}", line)
+        origins_us = [line["scheduled_us"] - line["at_ms"] * 1000 for line in self.record.history if "at_ms" in line]
+        self.require(max(origins_us) - min(origins_us) <= 1, "format.scheduled_us", min(origins_us), max(origins_us))
+
+    def _check_preload(self):
+        used = collections.Counter()
+        for line in self.tasks.values():
+            if "at_ms" not in line:
+                site = line["site"]
+                machine = next((index for index, size in enumerate(self.record.city.machines[site]) if all(
+                    used[site, index, resource] + line[resource] <= size[resource] for resource in RESOURCES[:2])), None)
+                used.update({(site, machine, resource): line[resource] for resource in RESOURCES})
+                runs = self.executions[line["task"]][:1]
+                self.require([(run.site, run.machine) for run in runs] == [(site, machine)], "bench.preload", line, runs)
+
+    def _check_outcome(self, line):
+        task, runs = self.tasks[line["task"]], self.executions[line["task"]]
+        if line["outcome"] == "refused" and line["op"] == "submit":
+            self.require(not runs, "P4.refused_submission_ran", line, runs)
+        if line["outcome"] != "placed":
+            return
+        pair, interval = {line["site"], line["host"]}, (line["scheduled_us"], line["answered_us"])
+        rtt_ms = self.record.city.get_mean_rtt_ms(line["site"], line["host"])
+        for change in self.record.history:
+            if change["op"] == "set_link" and {change["from"], change["to"]} == pair and change["scheduled_us"] < interval[1]:
+                rtt_ms = change["rtt_ms"] + change.get("jitter_ms", 0) / 2 if change["applied_us"] < interval[0] else 0
+        self.require(rtt_ms <= task["latency_limit_ms"], "P4.latency", line, rtt_ms)
+        if line["started"]:
+            self.require(any(run.site == line["host"] and interval[0] <= run.start_us <= interval[1] for run in runs),
+                         "P3.placed_without_start", line, runs)
+        else:
+            self.require(self._describe_faults(*interval, pair), "P3.not_started_without_fault", line)
+
+    def _check_final_state(self, usage):
+        cancelled = {line["task"] for line in self.record.history if line["op"] == "cancel"}
+        for task in {line["task"] for line in self.requests if line["outcome"] == "placed"} - cancelled:
+            runs = self.executions[task]
+            self.require(any(run.stop_reason == "completed" or run.end_us >= self.end_us - STEP_PERIOD_US for run in runs),
+                         "P3.task_lost", task, runs,
+                         excuse=self._find_faults(self.end_us, self.end_us) and "fault in force"
+                         or not usage.has_room(self.tasks[task]) and "no capacity")
+
+    def _check_report(self):
+        report, requests = self.record.report, self.timed_requests + list(self._expand_shed_shortfalls())
+        for name in REPORT_NUMBERS:
+            self.require(type(report.get(name)) in (int, float), "format.report", name, report.get(name))
+        self.require(report.get("violations") == [], "report.violations", report.get("violations"))
+        outcomes = collections.Counter(line["outcome"] for line in requests)
+        request_count = sum(event.get("task_count", 1) for event in self.record.workload
+                            if "at_ms" in event and event["op"] in ("submit", "offload", "shed"))
+        expected = {"request_count": request_count, "placed_count": outcomes["placed"],
+                    "refused_count": outcomes["refused"],
+                    "unknown_count": len(requests) - outcomes["placed"] - outcomes["refused"], "clock_error_us": 0,
+                    "holds_per_placement": sum(line["event"] == "hold" for lines in self.record.ledgers.values()
+                                               for line in lines) / max(1, outcomes["placed"])}
+        for name, value in expected.items():
+            self.require(math.isclose(report[name], value, abs_tol=0.01), "report.figure", name, report[name], value)
+        distributions = {"wait_ms": [(line["answered_us"] - line["scheduled_us"]) / 1000
+                                     for line in requests if line["answered_us"]],
+                         "interruption_ms": list(self._measure_interruptions_ms())}
+        for name, values in distributions.items():
+            expected[name] = compute_percentiles(values)
+            for rank, value in expected[name].items():
+                self.require(math.isclose(report[name][rank], value, abs_tol=0.1), "report.figure", name, rank,
+                             report[name][rank], value)
+        self.findings.figures.update(expected)
+
+    def _expand_shed_shortfalls(self):
+        """Yields one request for each task that a shed asked for and that has no offload line."""
+        history = self.record.history
+        given = {(event["task"], event["at_ms"]) for event in self.record.workload if event["op"] == "offload"}
+        for index, shed in enumerate(history):
+            if shed["op"] == "shed":
+                chosen = list(itertools.takewhile(
+                    lambda line: line["op"] == "offload" and (line["task"], line.get("at_ms")) not in given,
+                    history[index + 1:]))
+                outcome = "unknown" if shed["outcome"] in ("unknown", None) else "refused"
+                yield from [shed | {"outcome": outcome}] * (shed["task_count"] - len(chosen))
+
+    def _measure_interruptions_ms(self):
+        for line in self.timed_requests:
+            if line["op"] == "offload" and line["outcome"] == "placed":
+                runs = self.executions[line["task"]]
+                for earlier, later in zip(runs, runs[1:]):
+                    if earlier.stop_reason == "suspended" and line["scheduled_us"] <= earlier.stop_us <= line["answered_us"]:
+                        yield (later.start_us - earlier.stop_us) / 1000

@@ -1,0 +1,134 @@
+"""A city started by `edgebid cluster up`, controlled only through cluster.json, signals and HTTP."""
+
+import contextlib
+import http.client
+import json
+import os
+import pathlib
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.parse
+
+from records import group_by
+
+EDGEBID = str(pathlib.Path(__file__).resolve().parents[2] / "bin" / "edgebid")
+
+
+def wait_until(condition, timeout_s):
+    """Returns whether condition() became true within timeout_s."""
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+class Node:
+    def __init__(self, entry, token):
+        self.entry, self.token = entry, token
+        self.site, self.index, self.pid = entry["site"], min(entry["machines"]), entry["pid"]
+        self.data_directory = pathlib.Path(entry["data_directory"])
+        self.stale_directory = self.data_directory.with_name(self.data_directory.name + ".stale")
+        self.process = None
+
+    def send_request(self, method, path, body=None, headers=None, timeout_s=4):
+        """Returns (status, body, headers); after a transport error, status is None and body is the error."""
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(self.entry["api_url"]).netloc, timeout=timeout_s)
+        payload = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        try:
+            connection.request(method, path, payload, {
+                "Authorization": f"Bearer {self.token}", "Content-Type": "application/json", **(headers or {})})
+            response = connection.getresponse()
+            content_type = response.headers.get("Content-Type", "")
+            text = "" if "event-stream" in content_type else response.read().decode()
+            return response.status, json.loads(text) if "json" in content_type else text, response.headers
+        except (OSError, http.client.HTTPException) as error:
+            return None, repr(error), {}
+        finally:
+            connection.close()
+
+    def get_health(self):
+        status, body, _ = self.send_request("GET", "/readyz", timeout_s=1)
+        return body if status else {}
+
+    def send_signal(self, signal_number):
+        os.kill(self.pid, signal_number)
+
+    def is_alive(self):
+        if self.process:
+            return self.process.poll() is None
+        try:
+            status = pathlib.Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return False
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+    def save_stale_disk(self):
+        self.send_signal(signal.SIGSTOP)
+        try:
+            shutil.copytree(self.data_directory, self.stale_directory)
+        finally:
+            self.send_signal(signal.SIGCONT)
+
+    def restart_process(self, disk):
+        if not wait_until(lambda: not self.is_alive(), 10):
+            raise TimeoutError(f"process {self.pid} is still alive 10 s after its signal")
+        if disk != "intact":
+            shutil.rmtree(self.data_directory)
+        if disk == "stale":
+            shutil.copytree(self.stale_directory, self.data_directory)
+        with open(self.data_directory.with_name("restart.log"), "ab") as log:
+            self.process = subprocess.Popen(self.entry["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self.pid = self.process.pid
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+        document = json.loads((directory / "cluster.json").read_text())
+        self.nodes = [Node(entry, document["token"]) for entry in document["nodes"]]
+        self.sites = dict(group_by(self.nodes, lambda node: node.site))
+        self.link_faults = {"partitions": [], "isolated_nodes": [], "changed_links": []}
+        self.link_lock = threading.Lock()
+
+    def is_site_ready(self, site):
+        states = [node.get_health() for node in self.sites[site]]
+        return all(state.get("ready") for state in states) and sum(state["voter"] for state in states) == 3
+
+    @contextlib.contextmanager
+    def apply_link_fault(self, kind, fault):
+        self._update_link_faults(self.link_faults[kind].append, fault)
+        try:
+            yield
+        finally:
+            self._update_link_faults(self.link_faults[kind].remove, fault)
+
+    def _update_link_faults(self, update, fault):
+        with self.link_lock:
+            update(fault)
+            # A paused node would apply the request after it resumes, so only responsive nodes get it.
+            if not any(node.send_request("GET", "/livez", timeout_s=0.2)[0]
+                       and node.send_request("POST", "/v1/emulation", self.link_faults)[0] in (200, 204)
+                       for node in self.nodes):
+                raise ConnectionError(f"no node accepted POST /v1/emulation with {self.link_faults}")
+
+
+@contextlib.contextmanager
+def start_cluster(city_path, directory, processes_per_site):
+    cluster = None
+    try:
+        subprocess.run([EDGEBID, "cluster", "up", "--city", city_path, "--dir", directory,
+                        "--processes-per-site", str(processes_per_site)], check=True)
+        cluster = Cluster(directory)
+        yield cluster
+    finally:
+        subprocess.run([EDGEBID, "cluster", "down", "--dir", directory], check=False)
+        survivors = [node for node in cluster.nodes if not wait_until(lambda: not node.is_alive(), 1)] if cluster else []
+        for node in survivors:
+            node.send_signal(signal.SIGKILL)
+        if survivors:
+            raise RuntimeError(f"cluster down left pids {[node.pid for node in survivors]} running")

@@ -1,0 +1,115 @@
+"""Shows that the checks can fail: each function damages a copy of a record, and its rule must report it."""
+
+import copy
+import itertools
+
+from bench_checks import BenchRecord
+from records import SECOND_US, Findings
+
+
+def find_line(files, **fields):
+    return next(line for line in itertools.chain(*files) if fields.items() <= line.items())
+
+
+def duplicate_execution_file(record):
+    record.execution_files["copy"] = max(record.execution_files.values(), key=len)
+
+
+def reset_fencing_tokens(record):
+    for line in itertools.chain(*record.execution_files.values()):
+        line["fencing_token"] = 1
+
+
+def shrink_machines(record):
+    for machine in itertools.chain(*record.city.machines.values()):
+        machine["accelerator_slots"] = 2
+
+
+def inflate_commit(record):
+    find_line(record.ledgers.values(), event="commit")["uplink_mbps"] = 10**6
+
+
+def delay_commit(record):
+    find_line(record.ledgers.values(), event="commit")["time_us"] += SECOND_US
+
+
+def backdate_hold(record):
+    find_line(record.ledgers.values(), event="hold")["time_us"] -= 4 * SECOND_US
+
+
+def slow_links(record):
+    record.city.delays = dict.fromkeys(record.city.delays, (1000, 0))
+
+
+def delete_execution_file(record):
+    max(record.execution_files.values(), key=len).clear()
+
+
+def delay_history_answer(record):
+    next(line for line in record.history if "at_ms" in line and line.get("answered_us"))["answered_us"] += 2 * SECOND_US
+
+
+def delete_history_line(record):
+    record.history.remove(find_line([record.history], op="offload"))
+
+
+def understate_wait(record):
+    record.report["wait_ms"]["p99"] -= 1
+
+
+def delay_call(record):
+    find_line([record.calls], op="submit")["answered_us"] += 10 * SECOND_US
+
+
+def lose_answer(record):
+    find_line([record.calls], op="submit")["status"] = 503
+
+
+def change_repeated_answers(record):
+    for call in record.calls:
+        if call["phase"] == "repeat" and call["status"] == 200:
+            call["answer"]["round_count"] = 99
+
+
+def clear_task_view(record):
+    find_line([record.calls], op="tasks")["answer"]["tasks"].clear()
+
+
+def leak_capacity(record):
+    find_line([record.calls], op="site", phase="final")["answer"]["committed"]["uplink_mbps"] += 50
+
+
+def regress_reads(record):
+    for call in record.calls:
+        if call["op"] == "get" and call["status"] == 200:
+            call["answer"]["fencing_token"] = 0
+
+
+def backdate_cancels(record):
+    for call in record.calls:
+        if call["op"] == "cancel":
+            call["answered_us"] = call["sent_us"]
+
+
+NODE_DAMAGES = {duplicate_execution_file: "P2.overlap", reset_fencing_tokens: "P2.fencing_token",
+                shrink_machines: "P1.executions", inflate_commit: "P1.ledger",
+                delay_commit: "P1.execution_without_commitment", backdate_hold: "P5.hold_age",
+                slow_links: "P4.latency", delete_execution_file: "P3.placed_without_start"}
+BENCH_DAMAGES = {delay_history_answer: "P4.deadline", delete_history_line: "format.history_event",
+                 understate_wait: "report.figure", delete_execution_file: "P3.task_lost"}
+SESSION_DAMAGES = {delay_call: "P4.deadline", lose_answer: "P4.definite_answer",
+                   change_repeated_answers: "api.idempotency", clear_task_view: "P3.task_lost",
+                   leak_capacity: "P5.capacity_leak", regress_reads: "api.stale_read",
+                   backdate_cancels: "P2.run_after_cancel"}
+
+
+def check_damages(findings, record):
+    baseline = Findings()
+    record.run_checks(baseline)
+    for damage, rule in (NODE_DAMAGES | (BENCH_DAMAGES if isinstance(record, BenchRecord) else SESSION_DAMAGES)).items():
+        damaged, result = copy.deepcopy(record), Findings()
+        damage(damaged)
+        damaged.run_checks(result)
+        added_count = len(result.violations[rule]) - len(baseline.violations[rule])
+        findings.figures[damage.__name__] = {rule: added_count}
+        findings.require(added_count > 0, "damage.undetected", damage.__name__, rule)

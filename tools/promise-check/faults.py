@@ -1,0 +1,90 @@
+"""Applies random faults, at most one per site at a time, and records their intervals."""
+
+import contextlib
+import itertools
+import signal
+import threading
+import time
+
+from cluster import wait_until
+from records import read_clock_us
+
+# (action, target, disk of the first node hit). Other nodes keep their disks: one lost disk per site is tolerated.
+MACHINE_FAULTS = [
+    *(("kill", target, disk) for target in ("leader", "follower") for disk in ("intact", "empty", "stale")),
+    *((action, target, None) for action in ("pause", "isolate") for target in ("leader", "leader", "any")),
+    ("terminate", "leader", "intact"), ("kill", "any", "intact")]
+SITE_FAULTS = [
+    *(("kill", target, disk) for target in ("two_voters", "all") for disk in ("intact", "empty", "stale")),
+    ("pause", "two_voters", None), ("pause", "all", None), ("pause", "all", None),
+    ("partition", "site", None), ("partition", "one_way", None), ("partition", "pair", None)]
+PROFILES = {"none": [], "machine": MACHINE_FAULTS, "site": SITE_FAULTS, "all": MACHINE_FAULTS + SITE_FAULTS}
+DURATIONS_S = (0.2, 1, 2.5, 3.5, 5, 8)
+SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
+RECOVERY_TIMEOUT_S = 25
+
+
+class FaultInjector:
+    def __init__(self, cluster, random, profile):
+        self.cluster, self.random = cluster, random
+        self.schedule = itertools.cycle(random.sample(PROFILES[profile], len(PROFILES[profile])))
+        self.healthy_sites = list(cluster.sites)
+        self.lock = threading.Lock()
+        self.faults = []
+
+    def inject_until(self, stopped):
+        """Applies one fault after another until the event `stopped` is set. Threads may call it concurrently."""
+        while not stopped.wait(self.random.uniform(0.2, 1)):
+            with self.lock:
+                kind = next(self.schedule, None)
+                if not kind or not self.healthy_sites:
+                    return
+                site = self.healthy_sites.pop(self.random.randrange(len(self.healthy_sites)))
+            if self._run_fault(site, *kind):
+                self.healthy_sites.append(site)
+
+    def _run_fault(self, site, action, target, disk):
+        nodes = [] if action == "partition" else self._select_nodes(site, target)
+        fault = {"action": action, "target": target, "disk": disk, "site": site,
+                 "nodes": [node.index for node in nodes], "start_us": read_clock_us()}
+        with self._apply_fault(site, action, target, disk, nodes):
+            time.sleep(self.random.choice(DURATIONS_S))
+        fault["undone_us"] = read_clock_us()
+        # A resumed node reports its state from before the pause until it has read its sockets.
+        time.sleep(1)
+        fault["recovered"] = wait_until(lambda: self.cluster.is_site_ready(site), RECOVERY_TIMEOUT_S)
+        self.faults.append(fault | {"end_us": read_clock_us(),
+                                    "health": None if fault["recovered"] else
+                                    [node.get_health() for node in self.cluster.sites[site]]})
+        return fault["recovered"]
+
+    def _select_nodes(self, site, target):
+        nodes = self.random.sample(self.cluster.sites[site], len(self.cluster.sites[site]))
+        health = {node: node.get_health() for node in nodes}
+        voters = [node for node in nodes if health[node].get("voter")]
+        return {"leader": [node for node in voters if health[node]["leader"]][:1],
+                "follower": [node for node in voters if not health[node]["leader"]][:1],
+                "any": nodes[:1], "two_voters": voters[:2], "all": nodes}[target]
+
+    def _apply_fault(self, site, action, target, disk, nodes):
+        if action == "isolate":
+            return self.cluster.apply_link_fault("isolated_nodes", {"site": site, "index": nodes[0].index}) \
+                if nodes else contextlib.nullcontext()
+        if action == "partition":
+            others = [other for other in self.cluster.sites if other != site]
+            return self.cluster.apply_link_fault("partitions", {
+                "sites": [site], "others": self.random.sample(others, 1) if target == "pair" else others,
+                "one_way": target == "one_way"})
+        return apply_process_fault(action, disk, nodes)
+
+
+@contextlib.contextmanager
+def apply_process_fault(action, disk, nodes):
+    for node in nodes:
+        node.send_signal(SIGNALS[action])
+    yield
+    for node in nodes:
+        if action == "pause":
+            node.send_signal(signal.SIGCONT)
+        else:
+            node.restart_process(disk if node is nodes[0] else "intact")

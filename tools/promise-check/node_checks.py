@@ -1,0 +1,147 @@
+"""Checks of what the nodes recorded: execution logs and ledgers. Live sessions and bench records share them."""
+
+import collections
+import itertools
+import math
+
+from city import RESOURCES
+from records import HOLD_LIMIT_US, STEP_PERIOD_US, compute_percentiles
+
+EXECUTION_KEYS = {"start": {"task", "site", "machine", "fencing_token"}, "step": set(), "stop": {"task", "reason"}}
+STOP_REASONS = {"suspended", "completed", "cancelled", "shutdown", "lease_expired"}
+LEDGER_KEYS = {"time_us", "log_index", "event", "id", "task", "machine", *RESOURCES}
+
+
+class Usage:
+    """Resource use: slots and memory per machine, uplink per site."""
+
+    def __init__(self, city):
+        self.city = city
+        self.amounts = collections.Counter()
+
+    def apply_change(self, site, machine, demand, sign):
+        """Adds sign * demand, and returns whether the result is within the declared capacity."""
+        is_within_capacity = True
+        for resource in RESOURCES:
+            key = (site, None if resource == "uplink_mbps" else machine, resource)
+            self.amounts[key] += sign * demand[resource]
+            is_within_capacity &= self.amounts[key] <= self.city.get_limit(*key)
+        return is_within_capacity
+
+    def has_room(self, task):
+        """Returns whether a machine within the task's latency limit fits it."""
+        def get_free(*key):
+            return self.city.get_limit(*key) - self.amounts[key]
+
+        origin = task["site"]
+        can_forward = get_free(origin, None, "uplink_mbps") >= task.get("forwarding_mbps", 0)
+        return any(
+            (site == origin or can_forward) and self.city.get_mean_rtt_ms(origin, site) <= task["latency_limit_ms"]
+            and all(get_free(site, None if resource == "uplink_mbps" else machine, resource) >= task[resource]
+                    for resource in RESOURCES)
+            for site, machines in self.city.machines.items() for machine in range(len(machines)))
+
+
+def check_execution_files(findings, execution_files, was_paused):
+    """was_paused(site, start_us, end_us) excuses a gap between steps."""
+    gaps_ms = []
+    for name, lines in execution_files.items():
+        started, site, previous_us = set(), None, 0
+        for line in lines:
+            findings.require(EXECUTION_KEYS[line["event"]] <= line.keys(), "format.execution", name, line)
+            if line["event"] == "start":
+                findings.require(line["task"] not in started and 0 <= line["fencing_token"] < 2**53,
+                                 "format.execution", name, line)
+                site, previous_us = line["site"], previous_us if started else line["time_us"]
+                started.add(line["task"])
+            elif line["event"] == "stop":
+                findings.require(line["task"] in started and line["reason"] in STOP_REASONS,
+                                 "format.execution", name, line)
+                started.discard(line["task"])
+            else:
+                if started and not was_paused(site, previous_us, line["time_us"]):
+                    gap_us = line["time_us"] - previous_us
+                    gaps_ms.append(gap_us / 1000)
+                    findings.require(gap_us <= STEP_PERIOD_US, "format.step_period", name, line, f"gap_us={gap_us}",
+                                     excuse="depends on host load")
+                previous_us = line["time_us"]
+    findings.figures["step_gap_ms"] = compute_percentiles(gaps_ms)
+
+
+def check_executions(findings, city, tasks, executions, describe_faults):
+    """describe_faults(start_us, end_us, sites) lists the faults that excuse the rerun of a completed task."""
+    changes = []
+    for task, runs in executions.items():
+        for earlier, later in itertools.combinations(runs, 2):
+            findings.require(earlier.end_us <= later.start_us, "P2.overlap", earlier, later)
+            findings.require(earlier.fencing_token < later.fencing_token, "P2.fencing_token", earlier, later)
+        for earlier, later in itertools.pairwise(runs):
+            faults = describe_faults(earlier.end_us, later.start_us, (earlier.site, tasks[task]["site"]))
+            findings.require(earlier.stop_reason != "completed", "P2.run_after_completion", earlier, later, faults,
+                             excuse=faults and "fault in force")
+        for run in runs:
+            if findings.require(task in tasks, "P2.unknown_task", run) and run.end_us > run.start_us:
+                changes += [(run.start_us, 1, run), (run.end_us, -1, run)]
+    usage = Usage(city)
+    for _, sign, run in sorted(changes, key=lambda change: change[:2]):
+        findings.require(usage.apply_change(run.site, run.machine, tasks[run.task], sign), "P1.executions", run)
+
+
+def check_ledgers(findings, city, ledgers, end_us, lacked_quorum):
+    """Returns the final Usage and each task's commit lines, with `site` and `release_us` added.
+
+    lacked_quorum(site, start_us, end_us) excuses an overdue hold, but never an admission before its release.
+    """
+    usage, commits, hold_ages_ms = Usage(city), collections.defaultdict(list), []
+
+    def check_hold_age(site, hold, time_us):
+        age_us = time_us - hold["time_us"]
+        hold_ages_ms.append(age_us / 1000)
+        findings.require(age_us <= HOLD_LIMIT_US, "P5.hold_age", site, hold, f"age_us={age_us}",
+                         excuse=lacked_quorum(site, hold["time_us"], time_us) and "no quorum")
+
+    for site, lines in ledgers.items():
+        for earlier, later in itertools.pairwise(lines):
+            findings.require(earlier["log_index"] < later["log_index"] and earlier["time_us"] <= later["time_us"],
+                             "format.ledger_order", site, earlier, later)
+        live = {}
+        for line in lines:
+            findings.require(LEDGER_KEYS <= line.keys(), "format.ledger", site, line)
+            previous = live.pop(line["id"], None)
+            transition = (previous and previous["event"], line["event"])
+            findings.require(transition in {(None, "hold"), (None, "commit"), ("hold", "commit"), ("hold", "release"),
+                                            ("commit", "release")}, "P1.ledger_transition", site, previous, line)
+            if previous:
+                usage.apply_change(site, previous["machine"], previous, -1)
+                previous["release_us"] = line["time_us"]
+                if previous["event"] == "hold":
+                    check_hold_age(site, previous, line["time_us"])
+            if line["event"] == "release":
+                continue
+            overdue = [hold for hold in live.values()
+                       if hold["event"] == "hold" and line["time_us"] - hold["time_us"] > HOLD_LIMIT_US]
+            findings.require(not overdue, "P5.admission_before_expiry", site, line, overdue[:1])
+            findings.require(usage.apply_change(site, line["machine"], line, 1), "P1.ledger", site, line)
+            live[line["id"]] = line | {"site": site, "release_us": math.inf}
+            if line["event"] == "commit":
+                commits[line["task"]].append(live[line["id"]])
+        for hold in live.values():
+            if hold["event"] == "hold":
+                check_hold_age(site, hold, end_us)
+    findings.figures["hold_age_ms"] = compute_percentiles(hold_ages_ms)
+    return usage, commits
+
+
+def check_commitments(findings, tasks, executions, commits):
+    """Requires a commitment of the task's size, and forwarding uplink at its origin, throughout each execution."""
+    for task_id, task in tasks.items():
+        for run in executions[task_id]:
+            covering = [commit for commit in commits[task_id]
+                        if commit["time_us"] <= run.start_us and run.end_us <= commit["release_us"]]
+            findings.require(any((commit["site"], commit["machine"]) == (run.site, run.machine)
+                                 and all(commit[resource] == task[resource] for resource in RESOURCES)
+                                 for commit in covering), "P1.execution_without_commitment", run, commits[task_id])
+            if run.site != task["site"] and task.get("forwarding_mbps"):
+                findings.require(any((commit["site"], commit["machine"], commit["uplink_mbps"])
+                                     == (task["site"], None, task["forwarding_mbps"]) for commit in covering),
+                                 "P1.forwarding_uplink", run, commits[task_id])

@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""Checks edgebid's promises from outside. The exit code is 1 after a violation."""
+
+import argparse
+import pathlib
+import signal
+import sys
+
+from bench_checks import BenchRecord
+from damage import check_damages
+from faults import PROFILES
+from interface_checks import check_interface
+from operator_checks import check_operations
+from records import Findings
+from session import run_session
+from session_checks import SessionRecord
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    for name, description in (("live", "run a cluster under load and faults in a new directory, then check it"),
+                              ("record", "check the record of a bench run or of a live session"),
+                              ("damage", "damage a record in memory, and require that each damage is detected"),
+                              ("interface", "try routes, exit codes and bad input in a new directory"),
+                              ("operations", "try restarts, damaged logs and forced recovery in a new directory")):
+        command = commands.add_parser(name, help=description, description=description)
+        command.add_argument("directory", type=lambda text: pathlib.Path(text).resolve())
+        command.add_argument("--examples", type=int, default=3, help="examples printed per rule")
+        if name in ("record", "damage"):
+            command.add_argument("--scenario", type=pathlib.Path, help="the scenario of a bench run")
+    live = commands.choices["live"]
+    live.add_argument("--faults", choices=PROFILES, default="all")
+    for name, default in (("seed", 1), ("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
+                          ("concurrent-faults", 3)):
+        live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_options()
+    # SystemExit unwinds the stack, which stops the cluster.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    findings = Findings()
+    if options.command == "interface":
+        check_interface(findings, options.directory)
+    elif options.command == "operations":
+        check_operations(findings, options.directory)
+    elif options.command == "live":
+        run_session(options)
+        SessionRecord(options.directory).run_checks(findings)
+    else:
+        record = BenchRecord(options.directory, options.scenario) if options.scenario else SessionRecord(options.directory)
+        if options.command == "damage":
+            check_damages(findings, record)
+        else:
+            record.run_checks(findings)
+    findings.print_report(options.examples)
+    return 1 if findings.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

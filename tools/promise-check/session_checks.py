@@ -1,0 +1,281 @@
+"""Checks a live session: the clients' calls against the promises, the API's views and the nodes' records."""
+
+import collections
+import itertools
+import json
+
+import node_checks
+from city import RESOURCES, City
+from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles, group_by,
+                     read_directory, read_json_lines)
+
+ANSWER_KEYS = {"placed": {"started", "site", "machine", "fencing_token", "rtt_ms", "round_count"},
+               "refused": {"reason", "candidates"}, "unknown": set()}
+REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "no_forwarding_uplink", "task_ended",
+                   "task_busy", "overloaded"}
+ENDED_STATES = ("completed", "cancelled")
+# A fault can cause a move for this long after it ends: leases run out, and pending tasks wait for capacity.
+FAULT_EFFECT_US = 8 * SECOND_US
+
+
+class SessionRecord:
+    def __init__(self, directory):
+        self.city = City(directory / "city.json")
+        self.summary = json.loads((directory / "session.json").read_text())
+        self.calls, self.faults, self.stalls = (
+            read_json_lines(directory / f"{name}.jsonl") for name in ("calls", "faults", "stalls"))
+        self.execution_files = read_directory(directory / "cluster/record/executions")
+        self.replicas = {
+            site: group_by(itertools.chain(*read_directory(directory / "cluster/record/replicas" / site).values()),
+                           lambda line: line["log_index"]) for site in self.city.machines}
+        self.ledgers = {site: [min(copies[index], key=lambda line: line["time_us"]) for index in sorted(copies)]
+                        for site, copies in self.replicas.items()}
+
+    def find_faults(self, start_us, end_us, site=None):
+        return [fault for fault in self.faults
+                if fault["start_us"] <= end_us and start_us <= fault["end_us"] and site in (None, fault["site"])]
+
+    def lacked_quorum(self, site, start_us, end_us):
+        return any(len(fault["nodes"]) > 1 for fault in self.find_faults(start_us, end_us, site))
+
+    def was_paused(self, site, start_us, end_us):
+        return any(fault["action"] == "pause" for fault in self.find_faults(start_us, end_us, site))
+
+    def describe_faults(self, start_us, end_us, sites):
+        """Returns the recent faults at or between sites, with times in seconds relative to start_us."""
+        return [f"{fault['action']} {fault['target']} {fault['site']}{fault['nodes']} {fault['disk'] or ''} "
+                + "/".join(f"{(fault[key] - start_us) / SECOND_US:+.2f}" for key in ("start_us", "undone_us", "end_us"))
+                for fault in self.find_faults(start_us - FAULT_EFFECT_US, end_us)
+                if fault["site"] in sites or fault["action"] == "partition"]
+
+    def get_stall_us(self, start_us, end_us):
+        return max((sample["stall_ms"] * 1000 for sample in self.stalls
+                    if start_us - sample["stall_ms"] * 1000 <= sample["time_us"] <= end_us), default=0)
+
+    def run_checks(self, findings):
+        SessionChecker(self, findings).check_all()
+
+
+class SessionChecker:
+    def __init__(self, record, findings):
+        self.record, self.findings, self.require = record, findings, findings.require
+        self.executions = build_executions(record.execution_files)
+        self.tasks = {call["task"]: call["body"] | {"site": call["site"]}
+                      for call in record.calls if call["op"] == "submit"}
+        self.calls_by_key = group_by((call for call in record.calls if "key" in call), lambda call: call["key"])
+        self.successes = group_by((call for call in record.calls if call["status"] == 200), lambda call: call["op"])
+        self.decisions = group_by(self._collect_decisions(), lambda decision: decision["task"])
+
+    def check_all(self):
+        record, findings = self.record, self.findings
+        node_checks.check_execution_files(findings, record.execution_files, record.was_paused)
+        node_checks.check_executions(findings, record.city, self.tasks, self.executions, record.describe_faults)
+        usage, commits = node_checks.check_ledgers(
+            findings, record.city, record.ledgers, record.summary["end_us"], record.lacked_quorum)
+        node_checks.check_commitments(findings, self.tasks, self.executions, commits)
+        self._check_processes()
+        self._check_deadlines()
+        for decision in itertools.chain(*self.decisions.values()):
+            self._check_decision(decision)
+        self._check_moves()
+        self._check_reads()
+        self._check_capacity_views()
+        for call in self.successes["tasks"]:
+            self._check_final_view(call, usage)
+        findings.figures.update(
+            call_count=len(record.calls), fault_count=len(record.faults),
+            outcomes=collections.Counter(decision["answer"].get("reason") or f"started={decision['answer']['started']}"
+                                         for decision in itertools.chain(*self.decisions.values())),
+            host_stall_ms=compute_percentiles(sample["stall_ms"] for sample in record.stalls),
+            max_load_average=round(max(sample["load_average"] for sample in record.stalls)))
+
+    def _collect_decisions(self):
+        """Yields the first definite answer for each key and task, and requires every duplicate to equal it."""
+        for calls in self.calls_by_key.values():
+            answered = sorted((call for call in calls if call["status"] == 200), key=lambda call: call["answered_us"])
+            if not answered:
+                continue
+            first = answered[0]
+            for call in answered[1:]:
+                self.require(call["answer"] == first["answer"], "api.idempotency", call["key"], first["answer"],
+                             call["answer"])
+            for answer in first["answer"].get("results", [first["answer"]]):
+                if self.require(answer["outcome"] != "unknown", "api.unknown_with_200", first):
+                    yield {"task": first.get("task") or answer["id"], "op": first["op"], "key": first["key"],
+                           "site": first["site"], "sent_us": calls[0]["sent_us"], "answered_us": first["answered_us"],
+                           "answer": answer}
+
+    def _check_processes(self):
+        self.require(not self.record.summary["exited_nodes"], "node.exited", self.record.summary["exited_nodes"])
+        for fault in self.record.faults:
+            self.require(fault["recovered"], "node.recovery", fault)
+        for site, changes in self.record.replicas.items():
+            for copies in changes.values():
+                self.require(all(copy | {"time_us": 0} == copies[0] | {"time_us": 0} for copy in copies),
+                             "P3.replica_divergence", site, *copies)
+
+    def _check_deadlines(self):
+        record, waits_ms = self.record, []
+        for call in record.calls:
+            interval = call["sent_us"], call["answered_us"]
+            allowed = (200, 503, None, 404) if call["op"] in ("offload", "cancel", "get") else (200, 503, None)
+            self.require(call["status"] in allowed, "api.status", call)
+            hits = {fault["action"] for fault in record.find_faults(*interval, call["site"])
+                    if call["node"] in fault["nodes"]}
+            stall_us, wait_us = record.get_stall_us(*interval), interval[1] - interval[0]
+            evidence = f"wait_us={wait_us} stall_us={stall_us:.0f}", record.describe_faults(*interval, [call["site"]]), call
+            if not hits and not record.lacked_quorum(call["site"], *interval):
+                self.require(call["status"] not in (503, None), "P4.definite_answer", *evidence)
+            if "key" in call and hits <= {"isolate"}:
+                waits_ms.append(wait_us / 1000)
+                self.require(wait_us <= ANSWER_DEADLINE_US, "P4.deadline", *evidence,
+                             excuse=wait_us - stall_us <= ANSWER_DEADLINE_US and "within a measured host stall")
+        self.findings.figures["wait_ms"] = compute_percentiles(waits_ms)
+
+    def _check_decision(self, decision):
+        answer, task, runs = decision["answer"], self.tasks[decision["task"]], self.executions[decision["task"]]
+        self.require(ANSWER_KEYS[answer["outcome"]] <= answer.keys(), "format.answer", decision)
+        if answer["outcome"] == "refused":
+            self.require(answer["reason"] in REFUSAL_REASONS, "format.answer", decision)
+            self.require(decision["op"] != "submit" or not runs, "P4.refused_submission_ran", decision, runs)
+            self._check_refusal_reason(decision, task)
+            return
+        rtt_ms = self.record.city.get_mean_rtt_ms(task["site"], answer["site"])
+        self.require(rtt_ms <= task["latency_limit_ms"], "P4.latency", decision, rtt_ms, task)
+        faults = self.record.describe_faults(decision["sent_us"], decision["answered_us"], (task["site"], answer["site"]))
+        if not answer["started"]:
+            self.require(faults, "P3.not_started_without_fault", decision)
+            return
+        placement = answer["site"], answer["machine"], answer["fencing_token"]
+        index = next((index for index, run in enumerate(runs) if (run.site, run.machine, run.fencing_token) == placement
+                      and decision["sent_us"] <= run.start_us <= decision["answered_us"]), None)
+        self.require(index is not None, "P3.placed_without_start", decision, runs, faults)
+        if index and decision["op"] != "submit":
+            self.require(runs[index - 1].site != answer["site"], "P4.offload_to_same_site", decision, runs, faults)
+
+    def _check_refusal_reason(self, decision, task):
+        answer, city = decision["answer"], self.record.city
+        faults = self.record.describe_faults(decision["sent_us"], decision["answered_us"], [task["site"]])
+        # Half the limit leaves room for any measurement margin.
+        near_sites = [site for site in city.machines if site != task["site"]
+                      and sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2]
+        if answer["reason"] == "no_site_within_limit":
+            # One near site may be the task's current host.
+            self.require(len(near_sites) < 2, "api.reason.no_site_within_limit", near_sites, faults, answer)
+        elif answer["reason"] == "no_capacity":
+            self.require(not any(candidate["site"] in near_sites and candidate["reason"] in ("no_reply", "not_asked")
+                                 for candidate in answer["candidates"]), "api.reason.no_capacity", near_sites, faults, answer)
+
+    def _check_moves(self):
+        recoveries_ms = collections.defaultdict(list)
+        for task_id, task in self.tasks.items():
+            runs = self.executions[task_id]
+            tokens = {decision["answer"].get("fencing_token") for decision in self.decisions[task_id]}
+            for run in runs:
+                self.require(self.record.city.get_mean_rtt_ms(task["site"], run.site) <= task["latency_limit_ms"],
+                             "P4.latency", run, task)
+                if run.stop_reason == "lease_expired" and run.stop_us < self.record.summary["end_us"]:
+                    others = [site for site in self.record.city.machines if site != task["site"]]
+                    # Losing the origin and one witness stops nothing, so it takes a fault at the host or at two others.
+                    self.require(self.record.describe_faults(run.stop_us, run.stop_us, [run.site])
+                                 or len(self.record.describe_faults(run.stop_us, run.stop_us, others)) > 1,
+                                 "recovery.lease_expired_at_healthy_host", run, task["site"])
+            for earlier, later in itertools.pairwise(runs):
+                if later.fencing_token in tokens or later.start_us > self.record.summary["end_us"]:
+                    continue
+                faults = self.record.describe_faults(earlier.end_us, later.start_us, self.record.city.machines)
+                self.require(earlier.site == later.site or faults, "P4.unacknowledged_move", earlier, later)
+                for fault in self.record.find_faults(earlier.end_us, earlier.end_us + SECOND_US // 4, earlier.site):
+                    is_machine = len(fault["nodes"]) == 1
+                    if earlier.stop_reason is None and (is_machine or earlier.site != task["site"]):
+                        name, limit_s = ("machine_loss", 4) if is_machine else ("host_site_loss", 6)
+                        elapsed_us = later.start_us - fault["start_us"]
+                        recoveries_ms[name].append(elapsed_us / 1000)
+                        self.require(elapsed_us <= limit_s * SECOND_US, f"recovery.{name}", elapsed_us, task["site"],
+                                     earlier, later, faults, excuse="promised only with free capacity and one fault")
+        self.findings.figures["recovery_ms"] = {
+            name: compute_percentiles(values) for name, values in recoveries_ms.items()}
+
+    def _check_reads(self):
+        """Requires each read and cancel to reflect every answer that arrived before it was sent."""
+        reads = group_by((call for call in self.record.calls
+                          if call["op"] in ("get", "cancel") and call["status"] in (200, 404)), lambda call: call["task"])
+        for task, calls in reads.items():
+            observations = [call for call in calls if call["status"] == 200] + [
+                decision for decision in self.decisions[task] if decision["answer"]["outcome"] == "placed"]
+            for earlier, call in itertools.product(observations, calls):
+                if earlier["answered_us"] >= call["sent_us"] or earlier["answer"].get("state") == "pending":
+                    continue
+                before, after = earlier["answer"], call["answer"]
+                if not self.require(call["status"] == 200, "P3.read_lost_task", earlier, call):
+                    continue
+                if before.get("state") in ENDED_STATES:
+                    self.require(after["state"] == before["state"], "api.ended_state_changed", earlier, call)
+                elif after["state"] == "running":
+                    self.require(after["fencing_token"] >= before["fencing_token"], "api.stale_read", earlier, call)
+        for call in self.successes["cancel"]:
+            self.require(call["answer"]["state"] in ENDED_STATES, "api.cancel_state", call)
+            for run in self.executions[call["task"]]:
+                faults = self.record.describe_faults(call["sent_us"], call["answered_us"], (call["site"], run.site))
+                self.require(run.end_us <= call["answered_us"], "P2.run_after_cancel",
+                             f"excess_us={run.end_us - call['answered_us']}", faults, run, call,
+                             excuse=faults and call["answer"]["site"] and "fault in force, and the answer names the host")
+
+    def _check_capacity_views(self):
+        for call in self.successes["site"]:
+            view = call["answer"]
+            for resource in RESOURCES:
+                self.require(0 <= view["committed"][resource] + view["held"][resource] <= view["capacity"][resource]
+                             == self.record.city.get_limit(call["site"], None, resource), "P1.site_view", call)
+        first_seen_us = {}
+        for call in self.successes["holds"]:
+            for hold in call["answer"]["holds"]:
+                age_us = call["sent_us"] - first_seen_us.setdefault((call["site"], hold["id"]), call["answered_us"])
+                self.require(max(age_us, hold["expires_in_ms"] * 1000) <= HOLD_LIMIT_US, "P5.holds_view", call["site"], hold)
+
+    def _check_final_view(self, call, usage):
+        """Compares one node's GET /v1/tasks, read after the city has settled, with the answers and the executions."""
+        views = {view["id"]: view for view in call["answer"]["tasks"]}
+        cancelled = {other["task"] for other in self.record.calls if other["op"] == "cancel"}
+        for task_id, task in self.tasks.items():
+            if task["site"] != call["site"]:
+                continue
+            view, runs = views.get(task_id, {"state": None}), self.executions[task_id]
+            for decision in self.decisions[task_id]:
+                if decision["op"] == "submit":
+                    is_placed = decision["answer"]["outcome"] == "placed"
+                    self.require(is_placed == (task_id in views), "P3.task_lost" if is_placed else "api.refusal_left_task",
+                                 decision, view)
+            active = [(run.site, run.machine, run.fencing_token) for run in runs
+                      if run.start_us <= call["answered_us"] and call["sent_us"] - SECOND_US // 4 <= run.end_us]
+            if view["state"] == "running":
+                self.require((view["site"], view["machine"], view["fencing_token"]) in active, "P2.not_running", view, runs)
+            else:
+                self.require(all(run.end_us <= call["answered_us"] or view["state"] == "pending" for run in runs),
+                             "P2.running_after_end", view, runs)
+            self.require(view["state"] != "pending" or not usage.has_room(task), "P3.pending_despite_room", view, runs)
+            self.require(view["state"] != "cancelled" or task_id in cancelled, "P3.spurious_cancel", view)
+            if view["state"] == "completed":
+                run_time_s = sum((run.stop_us or run.end_us) - run.start_us for run in runs) / SECOND_US
+                self.require(any(run.stop_reason == "completed" for run in runs)
+                             and run_time_s >= task["duration_s"] - 0.01, "P3.completed_early", view, runs)
+                if runs and not self.record.describe_faults(runs[0].start_us, runs[-1].end_us,
+                                                            {task["site"], *(run.site for run in runs)}):
+                    self.require(run_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
+        self._check_final_capacity(call["site"], call["node"])
+
+    def _check_final_capacity(self, site, node):
+        for call in self.successes["site"]:
+            if (call["phase"], call["site"], call["node"]) != ("final", site, node):
+                continue
+            # An upper bound: it includes executions that ended in the last second, whose release may be in flight.
+            expected = collections.Counter()
+            for task_id, task in self.tasks.items():
+                for run in self.executions[task_id]:
+                    if run.start_us <= call["answered_us"] + SECOND_US and call["sent_us"] - SECOND_US <= run.end_us:
+                        if run.site == site:
+                            expected.update({resource: task[resource] for resource in RESOURCES})
+                        elif task["site"] == site:
+                            expected["uplink_mbps"] += task["forwarding_mbps"]
+            self.require(all(call["answer"]["committed"][resource] <= expected[resource] for resource in RESOURCES),
+                         "P5.capacity_leak", site, call["answer"], dict(expected))
