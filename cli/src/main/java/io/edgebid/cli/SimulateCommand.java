@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,10 +91,6 @@ final class SimulateCommand implements Callable<Integer> {
     private long runCount;
     private long failedRunCount;
 
-    private interface Simulation<T> {
-        T run(@Nullable Consumer<String> trace);
-    }
-
     @Override
     public Integer call() throws IOException {
         // The nodes' logs have no virtual time, and a node's fatal error is reported as a failure of the run.
@@ -111,8 +108,7 @@ final class SimulateCommand implements Callable<Integer> {
         Scenario scenario = Scenario.read(scenarioDirectory);
         SimulationSettings settings = new SimulationSettings(
                 seed, processesPerSite, policyOptions.toOverrides().applyTo(NegotiationPolicy.DEFAULT));
-        OutputDirectory.prepare(outputDirectory);
-        RunRecord record = runWithTrace(trace -> SimulatedReplay.simulateScenario(scenario, settings, trace));
+        RunRecord record = runSimulation(trace -> SimulatedReplay.simulateScenario(scenario, settings, trace));
         new RunDirectory(outputDirectory).writeRecord(record);
         return ReportPrinter.printReport(spec, record, outputDirectory);
     }
@@ -141,10 +137,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
 
     private void simulateSeed(long randomSeed) throws IOException {
-        if (outputDirectory != null) {
-            OutputDirectory.prepare(outputDirectory);
-        }
-        RandomRun run = runWithTrace(trace -> RandomRun.simulateSeed(randomSeed, trace));
+        RandomRun run = runSimulation(trace -> RandomRun.simulateSeed(randomSeed, trace));
         if (outputDirectory != null) {
             new RunDirectory(outputDirectory).writeRecord(run.record());
         }
@@ -166,13 +159,14 @@ final class SimulateCommand implements Callable<Integer> {
         }
     }
 
-    private <T> T runWithTrace(Simulation<T> simulation) throws IOException {
-        if (traceFile == null) {
-            return simulation.run(null);
-        }
-        try (PrintWriter writer = new PrintWriter(Files.newBufferedWriter(traceFile))) {
-            T result = simulation.run(writer::println);
-            if (writer.checkError()) {
+    /** Opens the trace first, so that a bad path leaves an earlier run's record in place. */
+    private <T> T runSimulation(Function<@Nullable Consumer<String>, T> simulation) throws IOException {
+        try (PrintWriter writer = traceFile == null ? null : new PrintWriter(Files.newBufferedWriter(traceFile))) {
+            if (outputDirectory != null) {
+                OutputDirectory.prepare(outputDirectory);
+            }
+            T result = simulation.apply(writer == null ? null : writer::println);
+            if (writer != null && writer.checkError()) {
                 throw new IOException("cannot write " + traceFile);
             }
             return result;

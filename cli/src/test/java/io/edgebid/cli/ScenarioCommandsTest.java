@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioCommandsTest {
     private final StringWriter output = new StringWriter();
@@ -51,6 +53,50 @@ class ScenarioCommandsTest {
         writeShedRecord(Answer.NONE);
         assertThat(runCommand("check", "--json", directory.toString())).isEqualTo(ExitCodes.FAILURE);
         assertThat(output.toString()).contains("history.jsonl: no such file", "\"answer_deadline\"");
+    }
+
+    @Test
+    void simulatesFaultsReproduciblyAndWritesRecordThatPassesCheck() {
+        String scenario = directory.resolve("scenario").toString();
+        runCommand("scenario", "generate", "--shape=small", "--faults=site", "--output=" + scenario);
+
+        for (String run : List.of("7-first", "7-second", "8")) {
+            int exitCode =
+                    runCommand("simulate", scenario, "--seed=" + run.charAt(0), "--output=" + directory.resolve(run));
+            assertThat(exitCode).as(output::toString).isZero();
+        }
+
+        assertThat(readHistory("7-first")).isEqualTo(readHistory("7-second")).isNotEqualTo(readHistory("8"));
+        assertThat(runCommand("check", directory.resolve("8").toString())).isZero();
+    }
+
+    @Test
+    void writesRecordAndTraceOfOneRandomSeed() {
+        Path run = directory.resolve("run");
+        Path trace = directory.resolve("trace.log");
+
+        assertThat(runCommand("simulate", "--random", "--seeds=57", "--output=" + run, "--trace=" + trace))
+                .isZero();
+
+        assertThat(trace).content().contains("faults begin", "announcement {", "put_task {");
+        assertThat(runCommand("check", run.toString())).as(output::toString).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "simulate",
+                "simulate --random --seeds=9..1",
+                "simulate --random --seeds=many",
+                "simulate --random --steering=0",
+                "simulate --random --seeds=1..2 --trace=unused.log"
+            })
+    void rejectsInvalidSimulateArguments(String commandLine) {
+        assertThat(runCommand(commandLine.split(" "))).isEqualTo(ExitCodes.INVALID_INPUT);
+    }
+
+    private List<HistoryLine> readHistory(String run) {
+        return new RunDirectory(directory.resolve(run)).readRecord().history();
     }
 
     private void writeShedRecord(Answer answer) {

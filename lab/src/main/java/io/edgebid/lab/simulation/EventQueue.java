@@ -2,7 +2,9 @@ package io.edgebid.lab.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -17,7 +19,13 @@ public final class EventQueue {
         }
     }
 
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private static final long BUCKET_NANOS = 1_000_000;
+
+    /** Only the events up to {@link #sortedBucket} are sorted, which keeps the heap in the processor's cache. */
+    private final PriorityQueue<Event> sortedEvents = new PriorityQueue<>();
+
+    private final NavigableMap<Long, List<Event>> laterEventsByBucket = new TreeMap<>();
+    private long sortedBucket;
     private long nowNanos;
     private long scheduledCount;
 
@@ -37,7 +45,13 @@ public final class EventQueue {
 
     /** A {@code dueNanos} in the past means now. */
     public void scheduleAt(long dueNanos, Runnable action) {
-        events.add(new Event(Math.max(dueNanos, nowNanos), scheduledCount++, action));
+        Event event = new Event(Math.max(dueNanos, nowNanos), scheduledCount++, action);
+        long bucket = event.dueNanos() / BUCKET_NANOS;
+        if (bucket <= sortedBucket) {
+            sortedEvents.add(event);
+        } else {
+            laterEventsByBucket.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(event);
+        }
     }
 
     public void advanceTime(long durationNanos) {
@@ -56,12 +70,16 @@ public final class EventQueue {
     public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
         long deadlineNanos = nowNanos + timeoutNanos;
         while (!condition.getAsBoolean()) {
-            Event event = events.peek();
+            if (sortedEvents.isEmpty() && !laterEventsByBucket.isEmpty()) {
+                sortedBucket = laterEventsByBucket.firstKey();
+                sortedEvents.addAll(laterEventsByBucket.remove(sortedBucket));
+            }
+            Event event = sortedEvents.peek();
             if (event == null || event.dueNanos() > deadlineNanos) {
                 nowNanos = Math.max(nowNanos, deadlineNanos);
                 return false;
             }
-            events.remove();
+            sortedEvents.remove();
             nowNanos = event.dueNanos();
             event.action().run();
         }

@@ -10,11 +10,13 @@ import java.util.random.RandomGenerator;
 
 /** Carries frames with the delays and cuts of a {@link LinkModel} and the frame faults of the {@link Conditions}. */
 public final class SimulatedNetwork {
+    private record Connection(SimulatedNode sender, SimulatedNode receiver) {}
+
     private final SimulatedCity city;
     private final LinkModel links;
     private final RandomGenerator random;
-    /** A connection delivers in order, so a frame arrives no earlier than the previous one. */
-    private final Map<NodeId, Map<NodeId, Long>> lastArrivalNanosBySender = new HashMap<>();
+    /** For each connection with frames in flight. It delivers in order, so the next frame arrives no earlier. */
+    private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
 
     private LinkFaults linkFaults = LinkFaults.NONE;
     private Predicate<Transmission> filter = _ -> true;
@@ -47,7 +49,7 @@ public final class SimulatedNetwork {
         receiver.receiveFrame(transmission);
     }
 
-    void sendFrame(Transmission transmission) {
+    void sendFrame(SimulatedNode senderNode, Transmission transmission) {
         NodeId sender = transmission.sender();
         NodeId receiver = transmission.receiver();
         Conditions conditions = city.getConditions();
@@ -68,9 +70,16 @@ public final class SimulatedNetwork {
         if (unreliable && random.nextDouble() < conditions.reorderProbability()) {
             deliverAt(arrivalNanos + conditions.drawReorderDelayNanos(random), transmission);
         } else {
-            Map<NodeId, Long> lastArrivalNanos = lastArrivalNanosBySender.computeIfAbsent(sender, _ -> new HashMap<>());
-            deliverAt(lastArrivalNanos.merge(receiver, arrivalNanos, Math::max), transmission);
+            deliverInOrder(new Connection(senderNode, city.getNode(receiver)), arrivalNanos, transmission);
         }
+    }
+
+    private void deliverInOrder(Connection connection, long earliestNanos, Transmission transmission) {
+        Long arrivalNanos = lastArrivalNanos.merge(connection, earliestNanos, Math::max);
+        city.getEvents().scheduleAt(arrivalNanos, () -> {
+            lastArrivalNanos.remove(connection, arrivalNanos);
+            deliverFrame(transmission);
+        });
     }
 
     private void deliverAt(long arrivalNanos, Transmission transmission) {

@@ -187,7 +187,7 @@ public final class SimulatedNode {
                 throw new IllegalArgumentException(frame.getBodyCase() + " must not be sent to " + destination);
             }
             notifyIfAlive(listener -> listener.onSend(transmission, false));
-            loop.emit(() -> city.getNetwork().sendFrame(transmission));
+            loop.emit(() -> city.getNetwork().sendFrame(SimulatedNode.this, transmission));
             notifyIfAlive(listener -> listener.onSend(transmission, true));
         }
 

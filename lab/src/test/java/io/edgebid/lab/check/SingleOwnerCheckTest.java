@@ -115,6 +115,16 @@ class SingleOwnerCheckTest extends CheckerFixture {
     }
 
     @Test
+    void excusesLateRerunIfCrashLostTheCompletion() {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addCommitment("a", HOST, 0, 0, 5000)
+                .addExecution("a", HOST, 0, 0, 1000, Reason.COMPLETED, 1)
+                .addCrash(HOST, 0, 1001, 1100)
+                .addRun("a", HOST, 2, 5000, END_MS, null);
+        assertNoViolation();
+    }
+
+    @Test
     void rejectsRerunWhenWorkerCrashedAfterCommit() {
         record.addPreload("a", 0, 1000, Reason.COMPLETED)
                 .addCrash(ORIGIN, 0, 1100, 9000)
