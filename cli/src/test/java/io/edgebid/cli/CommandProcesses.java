@@ -1,0 +1,63 @@
+package io.edgebid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.lab.cluster.NodeJvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+
+/** Runs {@code edgebid} in child JVMs whose working directory is {@code directory}. */
+record CommandProcesses(Path directory) {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    /** {@code commandLine} is split at spaces. */
+    Process startCommand(String commandLine) throws IOException {
+        List<String> command = new ArrayList<>(List.of(NodeJvm.getExecutable(), "-Djava.io.tmpdir=" + directory));
+        command.addAll(new NodeJvm(Main.class.getName(), List.of()).listOptions());
+        command.add(Main.class.getName());
+        command.addAll(List.of(commandLine.split(" ")));
+        return new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("command.log").toFile())
+                .start();
+    }
+
+    /** Returns the command's output. */
+    String runCommand(int expectedExitCode, String commandLine) throws IOException, InterruptedException {
+        Process process = startCommand(commandLine);
+        if (!process.waitFor(TIMEOUT)) {
+            process.destroy();
+        }
+        int exitCode = process.waitFor();
+        String output = Files.readString(directory.resolve("command.log"));
+        assertThat(exitCode).as("%s:%n%s", commandLine, output).isEqualTo(expectedExitCode);
+        return output;
+    }
+
+    /** Returns the live processes that have an argument under {@code directory}. */
+    List<ProcessHandle> listNodeProcesses() throws IOException {
+        String prefix = directory.toRealPath() + "/";
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.info().arguments().stream()
+                        .flatMap(Stream::of)
+                        .anyMatch(argument -> argument.startsWith(prefix)))
+                .toList();
+    }
+
+    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+        long startNanos = System.nanoTime();
+        while (!condition.call()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("time until %s", description)
+                    .isLessThan(TIMEOUT);
+            Thread.sleep(100);
+        }
+    }
+}
