@@ -1,6 +1,7 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
+import static io.edgebid.core.proto.PlacementPhase.PLACEMENT_PHASE_SUSPENDED;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_COMPLETED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
@@ -73,6 +74,23 @@ class HandoverTest extends AbstractProtocolTest {
         assertRunningAt(TASK, ORIGIN);
         assertExecutionSites(TASK, ORIGIN, ORIGIN);
         assertCommittedTaskCount(HOST, 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void redeliveredConfirmDoesNotResumeSuspendedTask(HandoverForm form) {
+        city = buildCity(form).startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        FrameCapture confirms = city.recordFrames(hasMessage(SiteMessage::hasConfirm));
+        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        var secondOffload = city.startOffload(ORIGIN, TASK);
+        city.recordFrames(hasMessage(message -> message.getStatus().getPhase() == PLACEMENT_PHASE_SUSPENDED))
+                .awaitFrame();
+
+        confirms.deliverFrames();
+
+        assertPlaced(city.awaitAnswer(secondOffload), ORIGIN);
+        assertExecutionSites(TASK, ORIGIN, HOST, ORIGIN);
     }
 
     private static CityFixture.Builder buildCity(HandoverForm form) {
