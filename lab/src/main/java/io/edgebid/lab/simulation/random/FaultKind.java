@@ -8,6 +8,12 @@ enum FaultKind {
     PAUSE(Scope.MACHINE),
     DISK_STALL(Scope.MACHINE),
     ISOLATION(Scope.MACHINE),
+    /** Leaves a deposed leader in contact with its workers and with other sites. */
+    REPLICATION_CUT(Scope.MACHINE),
+    /** A leader that resumes does not learn of its successor at once. */
+    PAUSE_WITH_REPLICATION_CUT(Scope.MACHINE),
+    ENVELOPE_REPLAY(Scope.LINKS),
+    SITE_PAIR_CUT(Scope.LINKS),
     SITE_CUT(Scope.LINKS),
     LINK_CUT(Scope.LINKS),
     CITY_SPLIT(Scope.LINKS),

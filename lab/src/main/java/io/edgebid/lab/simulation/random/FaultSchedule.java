@@ -54,8 +54,8 @@ final class FaultSchedule implements SimulationListener {
         this.city = city;
         this.events = city.getEvents();
         this.history = new FaultHistory(city);
-        this.processes = new ProcessFaults(city, history, random, coverage);
         this.network = new NetworkFaults(city, links, history, random);
+        this.processes = new ProcessFaults(city, history, network, random, coverage);
         this.random = random;
         this.coverage = coverage;
         this.scope = drawElement(random, List.of(Scope.MACHINE, Scope.LINKS, Scope.SITE, Scope.SITE));
@@ -90,6 +90,7 @@ final class FaultSchedule implements SimulationListener {
             quorumMonitorsBySite.values().forEach(city::addListener);
             quorumMonitorsBySite.values().forEach(QuorumMonitor::detectOutage);
         }
+        city.addListener(network);
         city.addListener(this);
         events.scheduleAt(endNanos, triggers::clear);
         for (SimulatedNode node : city.listNodes()) {
@@ -167,6 +168,13 @@ final class FaultSchedule implements SimulationListener {
                         durationNanos);
             case DISK_STALL -> processes.pauseNode(node, _ -> node.stallDisk(durationNanos), durationNanos);
             case ISOLATION -> network.isolateNode(node, durationNanos);
+            case REPLICATION_CUT -> network.cutReplication(node, durationNanos);
+            case PAUSE_WITH_REPLICATION_CUT -> {
+                network.cutReplication(node, durationNanos);
+                processes.pauseNode(node, SimulatedNode::pause, durationNanos - durationNanos / 10);
+            }
+            case ENVELOPE_REPLAY -> network.replayEnvelopes(site, durationNanos);
+            case SITE_PAIR_CUT -> network.cutSitePair(site, durationNanos);
             case SITE_CUT -> network.cutSite(site, durationNanos);
             case LINK_CUT -> network.cutRandomLink(site, durationNanos);
             case CITY_SPLIT -> network.splitCity(site, durationNanos);

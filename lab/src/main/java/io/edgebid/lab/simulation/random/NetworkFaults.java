@@ -3,22 +3,33 @@ package io.edgebid.lab.simulation.random;
 import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 
+import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.simulation.Conditions;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.SimulationListener;
+import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.emulation.LinkFaults;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts, slows and degrades the network, and schedules each repair. */
-final class NetworkFaults {
+final class NetworkFaults implements SimulationListener {
+    private static final int REPLAYED_ENVELOPE_COUNT = 30;
+    private static final int REPLAY_COUNT = 10;
+
     private final SimulatedCity city;
     private final List<CityLink> links;
     private final FaultHistory history;
@@ -26,11 +37,57 @@ final class NetworkFaults {
     /** Each applies one cut that is in force. */
     private final List<Runnable> cuts = new ArrayList<>();
 
+    private final List<NodeId> nodesWithoutReplication = new ArrayList<>();
+    private final Map<String, Deque<Transmission>> recentEnvelopesBySite = new HashMap<>();
+
     NetworkFaults(SimulatedCity city, List<CityLink> links, FaultHistory history, RandomGenerator random) {
         this.city = city;
         this.links = links;
         this.history = history;
         this.random = random;
+    }
+
+    @Override
+    public void onTransmissionEnded(Transmission transmission, boolean delivered) {
+        if (transmission.frame().hasEnvelope()
+                && transmission.listSiteMessages().stream().anyMatch(NetworkFaults::isAboutAttempt)) {
+            Deque<Transmission> envelopes =
+                    getRecentEnvelopes(transmission.receiver().site());
+            envelopes.addLast(transmission);
+            if (envelopes.size() > REPLAYED_ENVELOPE_COUNT) {
+                envelopes.removeFirst();
+            }
+        }
+    }
+
+    /** Delivers the site's latest negotiation and handover envelopes again, however old: now, and at random times. */
+    void replayEnvelopes(String site, long durationNanos) {
+        for (int index = 0; index < REPLAY_COUNT; index++) {
+            city.getEvents()
+                    .schedule(
+                            index == 0 ? 0 : random.nextLong(durationNanos + 1),
+                            () -> List.copyOf(getRecentEnvelopes(site)).forEach(city.getNetwork()::deliverFrame));
+        }
+    }
+
+    boolean isCutOff(NodeId node) {
+        return nodesWithoutReplication.contains(node)
+                || city.getNetwork().getLinkFaults().isolatedNodes().contains(node);
+    }
+
+    /** Drops only the node's replication frames. The history records it as an isolation. */
+    void cutReplication(SimulatedNode node, long durationNanos) {
+        nodesWithoutReplication.add(node.getId());
+        city.getNetwork()
+                .setFilter(transmission -> !transmission.frame().hasReplication()
+                        || !(nodesWithoutReplication.contains(transmission.sender())
+                                || nodesWithoutReplication.contains(transmission.receiver())));
+        city.getEvents().schedule(durationNanos, () -> nodesWithoutReplication.remove(node.getId()));
+        addCut(durationNanos, () -> history.recordMachineFault(WorkloadEvent.Isolate::new, node));
+    }
+
+    void cutSitePair(String site, long durationNanos) {
+        addPartition(List.of(site, drawNeighbor(site)), null, durationNanos);
     }
 
     void isolateNode(SimulatedNode node, long durationNanos) {
@@ -87,6 +144,17 @@ final class NetworkFaults {
                 }
             });
         }
+    }
+
+    private static boolean isAboutAttempt(SiteMessage message) {
+        return switch (message.getBodyCase()) {
+            case ANNOUNCEMENT, BID, DECLINE, AWARD, CONFIRM, SUSPEND, RELEASE, STATUS -> true;
+            case PROBE, PROBE_REPLY, LEASE_REQUEST, LEASE_GRANT, WITNESS_REQUEST, WITNESS_REPLY, BODY_NOT_SET -> false;
+        };
+    }
+
+    private Deque<Transmission> getRecentEnvelopes(String site) {
+        return recentEnvelopesBySite.computeIfAbsent(site, _ -> new ArrayDeque<>());
     }
 
     private double drawProbability() {

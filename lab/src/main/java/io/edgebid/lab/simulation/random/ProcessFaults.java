@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 final class ProcessFaults {
     private final SimulatedCity city;
     private final FaultHistory history;
+    private final NetworkFaults network;
     private final RandomGenerator random;
     private final Coverage coverage;
     private final Set<SimulatedNode> stoppedNodes = new HashSet<>();
@@ -27,18 +28,22 @@ final class ProcessFaults {
     /** The node of each site that lost data, until the site has all of its replicas again. */
     private final Map<String, NodeId> dataLossBySite = new HashMap<>();
 
-    ProcessFaults(SimulatedCity city, FaultHistory history, RandomGenerator random, Coverage coverage) {
+    ProcessFaults(
+            SimulatedCity city,
+            FaultHistory history,
+            NetworkFaults network,
+            RandomGenerator random,
+            Coverage coverage) {
         this.city = city;
         this.history = history;
+        this.network = network;
         this.random = random;
         this.coverage = coverage;
     }
 
     /** Returns whether the node is neither stopped, paused, stalled nor isolated. */
     boolean isHealthy(SimulatedNode node) {
-        return !stoppedNodes.contains(node)
-                && !isPaused(node)
-                && !city.getNetwork().getLinkFaults().isolatedNodes().contains(node.getId());
+        return !stoppedNodes.contains(node) && !isPaused(node) && !network.isCutOff(node.getId());
     }
 
     boolean isPaused(SimulatedNode node) {
