@@ -29,7 +29,7 @@ any change to the protocol or the faults gives a seed another meaning.
 | capacity-freed-before-worker-stops | 2: `execution_without_commitment` | 4: `run_after_cancellation` |
 | holds-never-expire | 2: `hold_overdue` | 2: `hold_overdue` |
 | placement-without-suspension | 2: `overlapping_executions` | 2: `overlapping_executions` |
-| resume-without-new-epoch | 3: `capacity_leak` | no result within the 120 s of the run |
+| resume-without-new-epoch | 3: `capacity_leak` | **hangs the simulator** |
 | duplicate-confirm-resumes-task | **missed** | 19: `fencing_token_order` |
 | outcome-not-stored | 2: `idempotency` | 2: `idempotency` |
 | no-drift-allowance | 376: `overlapping_executions` | 982: `overlapping_executions` |
@@ -54,6 +54,14 @@ results of that run were not traced. The `missing-fsync` exception is a node ref
 | The three single leadership checks | A deposed leader that still hears other sites and workers, but not its voters | `REPLICATION_CUT`, `PAUSE_WITH_REPLICATION_CUT` | `LeadershipTest` |
 | duplicate-confirm-resumes-task | An old confirm that arrives while the task is suspended | `ENVELOPE_REPLAY` | `HandoverTest` |
 | one-witness-renews-lease | A host cut off together with exactly one of three witnesses | `SITE_PAIR_CUT` | `SiteLeaseTest` |
+
+With these faults the second run reported 21 of 25. What remains:
+
+- The three single leadership checks are still missed. A likely cause, not measured: another check in the same or an
+  earlier output delays the message anyway.
+- resume-without-new-epoch loops forever on local messages in `SiteController.endTransaction`. Virtual time stops, so
+  no seed reports it; the runner has a timeout for that.
+- The violations of seeds 208, 1518 and 1873 were not traced to their mutations.
 
 ## Real bugs that only directed tests found
 
