@@ -22,7 +22,8 @@ public record PlacementAnswer(
         @Nullable List<Candidate> candidates,
         @Nullable String detail) {
     /** Why one site could not take the task. */
-    public record Candidate(String site, String reason, double rttMs) {}
+    public record Candidate(
+            String site, String reason, @Nullable Double rttMs) {}
 
     public static PlacementAnswer createPlaced(
             String id, boolean started, String site, int machine, long fencingToken, double rttMs, int roundCount) {

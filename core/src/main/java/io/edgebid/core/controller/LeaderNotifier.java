@@ -10,11 +10,14 @@ import java.util.List;
 final class LeaderNotifier {
     private static final long SUMMARY_INTERVAL = Timing.fromMillis(2000);
     /** A site that starts while others are down becomes ready without them after this long. */
-    private static final long SILENT_PEER_TIMEOUT = Timing.fromMillis(20_000);
+    private static final long SILENT_PEER_TIMEOUT = Timing.fromMillis(3000);
+    /** Longer at a first start, when the others are probably starting too. */
+    private static final long FIRST_START_TIMEOUT = Timing.fromMillis(20_000);
 
     private final LeaderContext context;
     private final Components components;
     private final List<Integer> nodes;
+    private final long silentPeerTimeout;
     private List<Integer> summarizedVoters = List.of();
     private long summaryNanos = Timing.NEVER;
     private boolean ready;
@@ -24,11 +27,13 @@ final class LeaderNotifier {
         this.components = components;
         this.nodes = context.getSite().listNodes();
         this.ready = ready;
+        boolean firstStart = nodes.stream().allMatch(node -> context.getLedger().findWorker(node) == null);
+        this.silentPeerTimeout = firstStart ? FIRST_START_TIMEOUT : SILENT_PEER_TIMEOUT;
     }
 
     void tick(List<Integer> voters) {
         boolean becameReady =
-                !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > SILENT_PEER_TIMEOUT);
+                !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > silentPeerTimeout);
         ready |= becameReady;
         boolean summaryDue =
                 becameReady || context.getAge(summaryNanos) >= SUMMARY_INTERVAL || !voters.equals(summarizedVoters);

@@ -19,6 +19,7 @@ import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,10 +61,10 @@ public final class SiteController {
                 new RequestTable.Caller(node, forwarded.getCallId()), forwarded.getRequest()));
     }
 
-    public void handleEnvelope(String site, SiteEnvelope envelope, long nowNanos) {
+    public void handleEnvelope(String site, SiteEnvelope envelope, long arrivalNanos, long nowNanos) {
         advanceTime(nowNanos);
         if (!context.isLocal(site) && context.getDirectory().containsSite(site)) {
-            runWhenWorkersKnown(() -> openEnvelope(site, envelope));
+            runWhenWorkersKnown(() -> openEnvelope(site, envelope, Math.min(arrivalNanos, nowNanos)));
         }
     }
 
@@ -108,9 +109,9 @@ public final class SiteController {
         context.getSendableMessages().addAll(output.getSiteMessages());
     }
 
-    public void sendEnvelopes(EnvelopeRouter.Sink sink, long nowNanos) {
-        context.setTime(nowNanos);
-        components.router.flush(voters, sink);
+    /** Sends what waits for no commit, stamping each envelope with {@code clock} as it leaves. */
+    public void sendEnvelopes(EnvelopeRouter.Sink sink, LongSupplier clock) {
+        components.router.flush(voters, clock, sink);
     }
 
     private void start() {
@@ -133,8 +134,8 @@ public final class SiteController {
         removeExpiredRows();
     }
 
-    private void openEnvelope(String site, SiteEnvelope envelope) {
-        if (components.router.receive(components.peers.getPeer(site), envelope)) {
+    private void openEnvelope(String site, SiteEnvelope envelope, long arrivalNanos) {
+        if (components.router.receive(components.peers.getPeer(site), envelope, arrivalNanos)) {
             components.manager.handleLeaderChange(site);
             components.origin.handleLeaderChange(site);
         }

@@ -88,6 +88,11 @@ final class BidderSelector {
                 }
             }
         }
+        if (likely.isEmpty()) {
+            // After a restart, a site may turn out to be within the limit.
+            worthWaiting |= peers.getCandidates().stream()
+                    .anyMatch(peer -> !peer.getRtt().isMeasured() && !isUnreachable(peer));
+        }
         if (policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
             return new Selection(
                     Stream.concat(likely.stream(), unlikely.stream())
@@ -95,13 +100,18 @@ final class BidderSelector {
                             .toList(),
                     worthWaiting);
         }
-        int bidderCount =
-                (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << Math.min(negotiation.roundCount, 8);
+        // Only declines widen a round. Late replies mean overload or a fault, where more holds would do harm.
+        int doublingCount = negotiation.hasUndecidedOffer() ? 0 : Math.min(negotiation.roundCount, MAX_BIDDER_COUNT);
+        int bidderCount = (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << doublingCount;
         return new Selection(
                 likely.isEmpty()
                         ? draw(unlikely, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT))
                         : draw(likely, Math.min(bidderCount, MAX_BIDDER_COUNT)),
                 worthWaiting);
+    }
+
+    boolean isUnreachable(Peer peer) {
+        return peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId());
     }
 
     private List<Peer> listAddressees(Negotiation negotiation) {
@@ -114,7 +124,7 @@ final class BidderSelector {
     }
 
     private Prospect assess(Negotiation negotiation, Peer peer, long validSinceNanos) {
-        if (peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId())) {
+        if (isUnreachable(peer)) {
             return Prospect.NONE;
         }
         LoadEstimate load = peer.getLoad();

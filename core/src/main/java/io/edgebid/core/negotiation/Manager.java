@@ -12,6 +12,7 @@ import io.edgebid.core.proto.Award;
 import io.edgebid.core.proto.Bid;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
@@ -136,7 +137,7 @@ public final class Manager {
     private void advance(Negotiation negotiation) {
         long nowNanos = context.getNowNanos();
         if (nowNanos >= negotiation.demand.deadlineNanos()) {
-            finish(negotiation, Refusals.explain(negotiation, peers, true));
+            finish(negotiation, Refusals.explain(negotiation, peers, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED));
             return;
         }
         Offer best = null;
@@ -182,7 +183,12 @@ public final class Manager {
                 resendOverdueRequests(negotiation);
                 scheduleReview(negotiation, context.getNowNanos() + POLL_INTERVAL);
             } else {
-                finish(negotiation, Refusals.explain(negotiation, peers, false));
+                finish(
+                        negotiation,
+                        Refusals.explain(
+                                negotiation,
+                                peers,
+                                Refusals.findExhaustionReason(negotiation, peers, selector::isUnreachable)));
             }
             return;
         }

@@ -30,6 +30,15 @@ final class Negotiation {
         this.onResult = onResult;
     }
 
+    boolean hasUndecidedOffer() {
+        for (Offer offer : offers.values()) {
+            if (offer.getState() != Offer.State.CLOSED && offer.getState() != Offer.State.DECLINED_REVISABLY) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean isRunning() {
         return demand.sourceSite() != null;
     }

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Explains why a negotiation found no site. */
 final class Refusals {
@@ -16,12 +17,12 @@ final class Refusals {
 
     private Refusals() {}
 
-    static NegotiationResult.Refused explain(Negotiation negotiation, PeerTable peers, boolean timedOut) {
+    static NegotiationResult.Refused explain(Negotiation negotiation, PeerTable peers, RefusalReason reason) {
         List<CandidateView> views = new ArrayList<>();
-        boolean anyWithinLimit = false;
+
         for (Peer peer : peers.listNearestCandidates(MAX_LISTED_COUNT)) {
             if (!negotiation.isSource(peer)) {
-                anyWithinLimit |= negotiation.isWithinLimit(peer);
+
                 views.add(CandidateView.newBuilder()
                         .setSite(peer.getId())
                         .setReason(findReason(negotiation, peer, peers))
@@ -29,13 +30,25 @@ final class Refusals {
                         .build());
             }
         }
-        RefusalReason reason = RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT;
-        if (anyWithinLimit) {
-            reason = timedOut
-                    ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
-                    : RefusalReason.REFUSAL_REASON_NO_CAPACITY;
-        }
+
         return new NegotiationResult.Refused(reason, views, negotiation.roundCount);
+    }
+
+    /** Returns why there is nobody left to ask. */
+    static RefusalReason findExhaustionReason(Negotiation negotiation, PeerTable peers, Predicate<Peer> isUnreachable) {
+        List<Peer> others = peers.getCandidates().stream()
+                .filter(peer -> !negotiation.isSource(peer))
+                .toList();
+        List<Peer> withinLimit =
+                others.stream().filter(negotiation::isWithinLimit).toList();
+        if (withinLimit.isEmpty()) {
+            return others.stream().allMatch(peer -> peer.getRtt().isMeasured())
+                    ? RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT
+                    : RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+        }
+        return withinLimit.stream().anyMatch(isUnreachable)
+                ? RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE
+                : RefusalReason.REFUSAL_REASON_NO_CAPACITY;
     }
 
     private static DeclineReason findReason(Negotiation negotiation, Peer peer, PeerTable peers) {

@@ -9,6 +9,7 @@ import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -37,19 +38,22 @@ public final class EnvelopeRouter {
     }
 
     /** Learns from the header of an envelope. Returns whether it comes from a new leader of that site. */
-    public boolean receive(Peer peer, SiteEnvelope envelope) {
+    public boolean receive(Peer peer, SiteEnvelope envelope, long arrivalNanos) {
         long previousTerm = peer.getLatestTime().getTerm();
         int previousLeader = peer.getLeader();
-        boolean newer = peer.update(envelope, context.getNowNanos());
+        boolean newer = peer.update(envelope, arrivalNanos);
         LeaderTime echo = envelope.getEcho();
         if (echo.getTerm() == context.getLedger().getTerm()) {
-            peer.acknowledge(echo.getNanos());
+            long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
+            if (peer.acknowledge(echo.getNanos())
+                    && peer.getRtt().isMeasured()
+                    && peer.getLatestTime().getTerm() == previousTerm) {
+                peers.addQueueingDelay(silenceNanos - peer.getRtt().getMedianNanos());
+            }
             if (envelope.getEchoDelayNanos() <= MAX_ECHO_DELAY) {
                 long rttNanos = Math.max(
-                        0, context.getAge(echo.getNanos()) - Timing.subtractDrift(envelope.getEchoDelayNanos()));
-                if (peer.getRtt().isMeasured()) {
-                    peers.addQueueingDelay(rttNanos - peer.getRtt().getMedianNanos());
-                }
+                        0, arrivalNanos - echo.getNanos() - Timing.subtractDrift(envelope.getEchoDelayNanos()));
+
                 peer.getRtt().addSample(echo.getNanos(), rttNanos, newer && hasProbeReply(envelope));
             }
         }
@@ -59,18 +63,18 @@ public final class EnvelopeRouter {
     }
 
     /** Sends every message that waits for no commit. */
-    public void flush(Supplier<List<Integer>> voters, Sink sink) {
+    public void flush(Supplier<List<Integer>> voters, LongSupplier clock, Sink sink) {
         SiteMessages messages = context.getSendableMessages();
         if (messages.isEmpty()) {
             return;
         }
-        SiteEnvelope.Builder header = SiteEnvelope.newBuilder()
-                .setLeader(context.getNode().index())
-                .addAllVoters(voters.get())
-                .setSent(LeaderTime.newBuilder()
-                        .setTerm(context.getLedger().getTerm())
-                        .setNanos(context.getNowNanos()));
+        SiteEnvelope.Builder header =
+                SiteEnvelope.newBuilder().setLeader(context.getNode().index()).addAllVoters(voters.get());
         messages.drain((site, siteMessages) -> {
+            context.setTime(clock.getAsLong());
+            header.setSent(LeaderTime.newBuilder()
+                    .setTerm(context.getLedger().getTerm())
+                    .setNanos(context.getNowNanos()));
             for (int start = 0; start < siteMessages.size(); start += MAX_MESSAGES_PER_ENVELOPE) {
                 int end = Math.min(siteMessages.size(), start + MAX_MESSAGES_PER_ENVELOPE);
                 send(peers.getPeer(site), header.clone(), siteMessages.subList(start, end), sink);

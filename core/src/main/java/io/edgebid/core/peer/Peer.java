@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Another site, as this site's leader knows it. Nothing here is durable. */
 public final class Peer {
     /** Allows for two commits and a busy process at the peer. */
-    private static final long REPLY_SLACK = Timing.fromMillis(60);
+    private static final long REPLY_SLACK = Timing.fromMillis(120);
     /** A leader that has been silent this long is replaced even by one with a lower term, as after a loss of data. */
     private static final long LEADER_RETENTION = Timing.fromMillis(5000);
 
@@ -92,11 +92,13 @@ public final class Peer {
         }
     }
 
-    /** Notes that the peer has received what was sent at {@code sentNanos}. */
-    void acknowledge(long sentNanos) {
-        if (sentNanos >= unansweredSinceNanos) {
+    /** Notes that the peer has received what was sent at {@code sentNanos}. Returns whether that ends a wait. */
+    boolean acknowledge(long sentNanos) {
+        boolean answered = unansweredSinceNanos != Timing.NEVER && sentNanos >= unansweredSinceNanos;
+        if (answered) {
             unansweredSinceNanos = Timing.NEVER;
         }
+        return answered;
     }
 
     /** Takes the routing and load from the envelope, unless a newer one has arrived. Returns whether it did. */

@@ -19,7 +19,7 @@ public final class PeerTable {
     static final int MAX_CANDIDATE_COUNT = 128;
 
     private static final long CONTACT_LIFETIME = Timing.fromMillis(2000);
-    private static final long MAX_QUEUEING_DELAY = Timing.fromMillis(150);
+    private static final long MAX_QUEUEING_DELAY = Timing.fromMillis(200);
 
     private final LeaderContext context;
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
@@ -116,6 +116,6 @@ public final class PeerTable {
     }
 
     void addQueueingDelay(long delayNanos) {
-        queueingDelayNanos += (Math.clamp(delayNanos, 0, MAX_QUEUEING_DELAY) - queueingDelayNanos) / 8;
+        queueingDelayNanos += (Math.clamp(delayNanos, 0, MAX_QUEUEING_DELAY) - queueingDelayNanos) / 4;
     }
 }

@@ -14,13 +14,14 @@ import java.util.Set;
 public final class Prober {
     private static final int MAX_PROBES_PER_TICK = 24;
     private static final int NEIGHBOR_COUNT = 8;
-    private static final long STEADY_INTERVAL = Timing.fromMillis(6000);
+    /** Keeps the steady rate at ten probes a second, however many candidates there are. */
+    private static final long INTERVAL_PER_CANDIDATE = Timing.fromMillis(100);
     /** For neighbors, and for hosts, whose tasks must move when the link degrades. */
     private static final long WATCHED_INTERVAL = Timing.fromMillis(2000);
 
     private static final long SILENT_INTERVAL = Timing.fromMillis(400);
     /** The first outliers are usually a burst, which quick probing would make worse. */
-    private static final long OUTLIER_INTERVAL = Timing.fromMillis(800);
+    private static final long OUTLIER_INTERVAL = Timing.fromMillis(1000);
 
     private static final int SLOW_OUTLIER_COUNT = 2;
 
@@ -43,7 +44,7 @@ public final class Prober {
         for (Peer peer : peers.getPeers()) {
             sendProbe(peer);
             // Spreads the later probes over the interval.
-            peer.setProbeNanos(context.getNowNanos() - context.getRandom().nextLong(STEADY_INTERVAL));
+            peer.setProbeNanos(context.getNowNanos() - context.getRandom().nextLong(getSteadyInterval()));
         }
     }
 
@@ -107,10 +108,16 @@ public final class Prober {
         if (rtt.getOutlierCount() > 0) {
             return age >= OUTLIER_INTERVAL;
         }
-        return age >= STEADY_INTERVAL
+        return age >= getSteadyInterval()
                 || (age >= WATCHED_INTERVAL
-                        && (neighbors.contains(peer)
+                        && (rtt.isWide()
+                                || neighbors.contains(peer)
                                 || context.getLedger().getTasks().hasTasksAt(peer.getId())));
+    }
+
+    private long getSteadyInterval() {
+        return Math.max(
+                WATCHED_INTERVAL, INTERVAL_PER_CANDIDATE * peers.getCandidates().size());
     }
 
     private void sendProbe(Peer peer) {

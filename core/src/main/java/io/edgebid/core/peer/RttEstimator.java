@@ -70,7 +70,16 @@ public final class RttEstimator {
 
     /** Returns whether more samples are unlikely to lower the upper bound by much. */
     boolean isSettled() {
-        return isMeasured() && (upperBound - minimum <= NOISE || sampleCount >= SETTLED_SAMPLE_COUNT);
+        // A sample at the bottom of a wide window suggests that the load that widened it has ended.
+        return isMeasured()
+                && (!isWide()
+                        || (sampleCount >= SETTLED_SAMPLE_COUNT
+                                && window.getLast() - minimum > (upperBound - minimum) / 4));
+    }
+
+    /** Returns whether jitter or queueing delay makes the upper bound markedly higher than the best sample. */
+    boolean isWide() {
+        return upperBound - minimum > NOISE;
     }
 
     /** Returns the lowest recent sample, which needs no full window; {@code Long.MAX_VALUE} if there is none. */

@@ -7,6 +7,7 @@ import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerBatch;
+import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.edgebid.node.record.ExecutionLine;

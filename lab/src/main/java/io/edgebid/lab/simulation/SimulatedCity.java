@@ -13,6 +13,7 @@ import io.edgebid.lab.record.RunMetadata;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City;
+import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.runtime.NodeSettings;
 import java.util.ArrayList;
 import java.util.HashMap;

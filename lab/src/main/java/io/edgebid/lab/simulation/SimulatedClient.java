@@ -6,6 +6,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.node.platform.EventQueue;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;

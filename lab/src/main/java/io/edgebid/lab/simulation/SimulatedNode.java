@@ -147,7 +147,8 @@ public final class SimulatedNode {
 
     void receiveFrame(Transmission transmission) {
         Node node = process.node;
-        process.loop.dispatch(() -> node.receive(transmission.sender(), transmission.frame()));
+        long arrivalNanos = process.loop.nanoTime();
+        process.loop.dispatch(() -> node.receive(transmission.sender(), transmission.frame(), arrivalNanos));
     }
 
     private void scheduleAfterLocalDelay(Runnable action) {

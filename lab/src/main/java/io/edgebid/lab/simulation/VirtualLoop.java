@@ -1,6 +1,7 @@
 package io.edgebid.lab.simulation;
 
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.EventQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

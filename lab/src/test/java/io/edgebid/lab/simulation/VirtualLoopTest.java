@@ -2,6 +2,7 @@ package io.edgebid.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.node.platform.EventQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;

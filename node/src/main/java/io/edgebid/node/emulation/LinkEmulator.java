@@ -3,12 +3,12 @@ package io.edgebid.node.emulation;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.FrameReceiver;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Applies a {@link LinkModel} to one real node: drops frames at both ends of a cut, and delays them at the receiver. */
@@ -42,7 +42,7 @@ public final class LinkEmulator {
     }
 
     /** Passes {@code frame} to {@code receiver} after the link's delay and after the sender's earlier frames. */
-    public void deliverFrame(NodeId sender, Frame frame, long sentNanos, BiConsumer<NodeId, Frame> receiver) {
+    public void deliverFrame(NodeId sender, Frame frame, long sentNanos, FrameReceiver receiver) {
         LinkModel model = files.getCurrentModel();
         if (model.isCut(sender, self)) {
             return;
@@ -52,17 +52,19 @@ public final class LinkEmulator {
         long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : nowNanos;
         long dueNanos = startNanos + model.drawDelayNanos(self.site(), sender.site(), random);
         Deque<DelayedFrame> queue = delayedFramesBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+        long clockOffsetNanos = loop.nanoTime() - nowNanos;
         if (queue.isEmpty() && dueNanos <= nowNanos) {
-            receiver.accept(sender, frame);
+            receiver.receive(sender, frame, dueNanos + clockOffsetNanos);
         } else if (queue.size() < MAX_DELAYED_FRAME_COUNT) {
             if (!queue.isEmpty()) {
                 dueNanos = Math.max(dueNanos, queue.getLast().dueNanos());
             }
             queue.add(new DelayedFrame(frame, dueNanos));
             // Timers with nearly equal deadlines may fire in either order, so each takes the oldest frame.
-            loop.schedule(
-                    dueNanos - nowNanos,
-                    () -> receiver.accept(sender, queue.remove().frame()));
+            loop.schedule(dueNanos - nowNanos, () -> {
+                DelayedFrame oldest = queue.remove();
+                receiver.receive(sender, oldest.frame(), oldest.dueNanos() + clockOffsetNanos);
+            });
         }
     }
 

@@ -159,7 +159,8 @@ public final class ApiConversions {
         List<PlacementAnswer.Candidate> candidates = new ArrayList<>(views.size());
         for (CandidateView view : views) {
             String reason = Objects.requireNonNull(DECLINE_CODES.get(view.getReason()));
-            candidates.add(new PlacementAnswer.Candidate(view.getSite(), reason, view.getRttMs()));
+            candidates.add(new PlacementAnswer.Candidate(
+                    view.getSite(), reason, view.getRttMs() > 0 ? view.getRttMs() : null));
         }
         return candidates;
     }

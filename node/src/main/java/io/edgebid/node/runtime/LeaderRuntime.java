@@ -93,7 +93,7 @@ final class LeaderRuntime {
         while (!pendingOutputs.isEmpty() && pendingOutputs.element().incompleteCount == 0) {
             release(pendingOutputs.remove().output);
         }
-        controller.sendEnvelopes(this::sendEnvelope, loop.nanoTime());
+        controller.sendEnvelopes(this::sendEnvelope, loop::nanoTime);
         scheduleWake(controller.getNextDueNanos());
     }
 

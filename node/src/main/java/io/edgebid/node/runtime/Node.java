@@ -16,6 +16,7 @@ import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.replication.ReplicatedLog;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
-public final class Node implements NodeService {
+public final class Node implements NodeService, FrameReceiver {
     private final NodeSettings settings;
     private final Platform platform;
     private final EventLoop loop;
@@ -77,11 +78,11 @@ public final class Node implements NodeService {
         log.stop(onStopped);
     }
 
-    /** Handles a frame from {@code sender}, whose identity the network has authenticated. */
-    public void receive(NodeId sender, Frame frame) {
+    @Override
+    public void receive(NodeId sender, Frame frame, long arrivalNanos) {
         if (!sender.site().equals(settings.id().site())) {
             if (frame.hasEnvelope()) {
-                receiveEnvelope(sender.site(), frame.getEnvelope());
+                receiveEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos);
             }
             return;
         }
@@ -93,7 +94,7 @@ public final class Node implements NodeService {
             case REPLICATION -> log.receive(sender.index(), frame.getReplication());
             case RELAYED ->
                 deliverIfLeading(controller -> controller.handleEnvelope(
-                        frame.getRelayed().getSite(), frame.getRelayed().getEnvelope(), nowNanos));
+                        frame.getRelayed().getSite(), frame.getRelayed().getEnvelope(), nowNanos, nowNanos));
             case REQUEST ->
                 deliverIfLeading(controller -> controller.handleRequest(sender.index(), frame.getRequest(), nowNanos));
             case WORKER_REPORT ->
@@ -145,9 +146,9 @@ public final class Node implements NodeService {
         }
     }
 
-    private void receiveEnvelope(String site, SiteEnvelope envelope) {
+    private void receiveEnvelope(String site, SiteEnvelope envelope, long arrivalNanos) {
         if (leadership != null) {
-            leadership.deliver(controller -> controller.handleEnvelope(site, envelope, loop.nanoTime()));
+            leadership.deliver(controller -> controller.handleEnvelope(site, envelope, arrivalNanos, loop.nanoTime()));
         } else {
             sendToLeader(Frame.newBuilder()
                     .setRelayed(RelayedEnvelope.newBuilder().setSite(site).setEnvelope(envelope)));
@@ -211,7 +212,7 @@ public final class Node implements NodeService {
 
     private void send(NodeId destination, Frame frame) {
         if (destination.equals(settings.id())) {
-            loop.execute(() -> receive(destination, frame));
+            loop.execute(() -> receive(destination, frame, loop.nanoTime()));
         } else {
             platform.network().send(destination, frame);
         }

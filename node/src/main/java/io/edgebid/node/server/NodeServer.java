@@ -73,6 +73,7 @@ public final class NodeServer {
     }
 
     public void start() {
+        var _ = ProtocolWarmUp.exerciseProtocol(config.settings().policy());
         loop.execute(() -> {
             transport.keepConnected(List.of());
             node.start();
@@ -103,8 +104,8 @@ public final class NodeServer {
         }
     }
 
-    private void receiveFrame(NodeId sender, Frame frame) {
-        node.receive(sender, frame);
+    private void receiveFrame(NodeId sender, Frame frame, long arrivalNanos) {
+        node.receive(sender, frame, arrivalNanos);
     }
 
     private void acceptApiConnection(Channel channel) {

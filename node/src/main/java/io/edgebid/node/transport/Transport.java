@@ -3,6 +3,7 @@ package io.edgebid.node.transport;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.emulation.LinkEmulator;
+import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.tls.PeerTls;
 import io.netty.channel.Channel;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ public final class Transport implements Network {
     private final Map<NodeId, Peer> peers = new HashMap<>();
     private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
     private final SequencedSet<Connection> incomingHandshakes = new LinkedHashSet<>();
-    private BiConsumer<NodeId, Frame> receiver = (_, _) -> {};
+    private FrameReceiver receiver = (_, _, _) -> {};
 
     public Transport(
             NodeId self,
@@ -66,7 +66,7 @@ public final class Transport implements Network {
      *
      * @param frameReceiver gets each frame with the node that its connection's certificate names
      */
-    public Channel bindListener(InetSocketAddress address, BiConsumer<NodeId, Frame> frameReceiver) {
+    public Channel bindListener(InetSocketAddress address, FrameReceiver frameReceiver) {
         receiver = frameReceiver;
         Channel listener = loop.bindListener(address, channel -> {
             if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
@@ -126,7 +126,7 @@ public final class Transport implements Network {
     void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received) {
         loop.runTask(() -> {
             if (emulator == null) {
-                receiver.accept(sender, received.frame());
+                receiver.receive(sender, received.frame(), loop.nanoTime());
             } else {
                 emulator.deliverFrame(sender, received.frame(), received.sentNanos(), receiver);
             }

@@ -113,7 +113,7 @@ final class TestNetwork implements AutoCloseable {
             transport = new Transport(id, addresses, loop, tls, emulator, warnings::add);
             Channel listener = transport.bindListener(
                     addresses.getOrDefault(id, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
-                    (sender, frame) -> deliveries.add(new Delivery(sender, frame, System.nanoTime())));
+                    (sender, frame, _) -> deliveries.add(new Delivery(sender, frame, System.nanoTime())));
             addresses.put(id, (InetSocketAddress) listener.localAddress());
             listener.config().setAutoRead(true);
         }

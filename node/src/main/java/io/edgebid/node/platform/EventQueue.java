@@ -1,4 +1,4 @@
-package io.edgebid.lab.simulation;
+package io.edgebid.node.platform;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,155 @@
+package io.edgebid.node.server;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.EventQueue;
+import io.edgebid.node.platform.Network;
+import io.edgebid.node.platform.NodeObserver;
+import io.edgebid.node.platform.Platform;
+import io.edgebid.node.runtime.Node;
+import io.edgebid.node.runtime.NodeSettings;
+import io.edgebid.node.storage.MemoryDisk;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Moves tasks between two in-memory sites before a node starts. A burst may be the first time that a node negotiates,
+ * or leads at all, and would otherwise run in the interpreter while competing with the compiler (journal/burst-cpu.md).
+ */
+final class ProtocolWarmUp implements EventLoop {
+    private static final List<String> SITE_IDS = List.of("warm-up-1", "warm-up-2");
+    private static final int BATCH_COUNT = 16;
+    private static final int TASKS_PER_BATCH = 12;
+    private static final long TIMEOUT = Timing.fromMillis(60_000);
+
+    private final EventQueue events = new EventQueue();
+    private final Map<NodeId, Node> nodes = new LinkedHashMap<>();
+    private int placedCount;
+
+    private ProtocolWarmUp() {}
+
+    /** Returns the number of placements made. */
+    static int exerciseProtocol(NegotiationPolicy policy) {
+        ProtocolWarmUp city = new ProtocolWarmUp();
+        city.startNodes(policy);
+        for (int batch = 0; batch < BATCH_COUNT; batch++) {
+            String prefix = batch + "-";
+            // The second site has room for only some of them, so declines and refusals run too.
+            city.sendBatch(index -> ClientRequest.newBuilder()
+                    .setSubmit(SubmitTask.newBuilder().setSpec(createTask(prefix + index, index))));
+            city.sendBatch(index -> ClientRequest.newBuilder().setOffloadTaskId(prefix + index));
+            city.events.advanceTime(batch == 0 ? Timing.SITE_LEASE / 2 : 0);
+            city.sendBatch(index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
+        }
+        return city.placedCount;
+    }
+
+    @Override
+    public long nanoTime() {
+        return events.getNowNanos();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        events.schedule(0, task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        events.schedule(delayNanos, task);
+    }
+
+    private void startNodes(NegotiationPolicy policy) {
+        List<Machine> machines = IntStream.range(0, Site.VOTER_COUNT)
+                .mapToObj(node -> new Machine(node, 3, 100))
+                .toList();
+        Directory directory = new Directory(
+                SITE_IDS.stream().map(id -> new Site(id, id, 100, machines)).toList());
+        for (Site site : directory.getSites()) {
+            for (int index : site.listNodes()) {
+                NodeId id = new NodeId(site.id(), index);
+                Platform platform = new Platform(
+                        this, new MemoryNetwork(id), new MemoryDisk(), new SplittableRandom(nodes.size()), error -> {
+                            throw new IllegalStateException("the protocol warm-up failed", error);
+                        });
+                nodes.put(
+                        id,
+                        new Node(
+                                new NodeSettings(id, directory, policy),
+                                platform,
+                                new SimulatedExecutor(),
+                                new NodeObserver() {}));
+            }
+        }
+        nodes.values().forEach(Node::start);
+        events.runUntil(
+                () -> nodes.values().stream().allMatch(node -> node.getStatus().ready()), TIMEOUT);
+    }
+
+    private void sendBatch(IntFunction<ClientRequest.Builder> createRequest) {
+        List<ClientReply> replies = new ArrayList<>();
+        Node gateway = nodes.values().iterator().next();
+        for (int index = 0; index < TASKS_PER_BATCH; index++) {
+            ClientRequest request = createRequest.apply(index).build();
+            schedule(Timing.fromMillis(index % 3), () -> gateway.handleRequest(request, replies::add));
+        }
+        events.runUntil(() -> replies.size() == TASKS_PER_BATCH, TIMEOUT);
+        placedCount += (int)
+                replies.stream().filter(reply -> reply.getAnswer().getStarted()).count();
+    }
+
+    private static TaskSpec.Builder createTask(String id, int index) {
+        return TaskSpec.newBuilder()
+                .setId(id)
+                .setKindValue(index % 2)
+                .setModel("model")
+                .setAcceleratorSlots(1)
+                .setMemoryMib(1)
+                .setUplinkMbps(1)
+                .setLatencyLimitMs(20 + index)
+                .setDurationMs(60_000);
+    }
+
+    private final class MemoryNetwork implements Network {
+        private final NodeId sender;
+
+        MemoryNetwork(NodeId sender) {
+            this.sender = sender;
+        }
+
+        @Override
+        public void send(NodeId destination, Frame frame) {
+            try {
+                Frame parsed = Frame.parseFrom(frame.toByteArray());
+                schedule(
+                        Timing.fromMillis(0.1),
+                        () -> requireNonNull(nodes.get(destination)).receive(sender, parsed, nanoTime()));
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException("a serialized frame does not parse", e);
+            }
+        }
+
+        @Override
+        public void keepConnected(Collection<NodeId> peers) {}
+    }
+}
