@@ -1,5 +1,7 @@
 package io.edgebid.cli;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,7 +51,23 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        boolean startsNode = arguments.length == 3
+                && arguments[0].equals("node")
+                && arguments[1].equals("--config")
+                && !arguments[2].startsWith("-");
+        System.exit(
+                startsNode
+                        ? runNode(arguments[2])
+                        : createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Bypasses picocli, whose class files are too old for the AOT cache (journal/node-cpu.md). */
+    private static int runNode(String configFile) {
+        try {
+            return NodeCommand.runNode(Path.of(configFile));
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            return ErrorReporter.reportFailure(e, createCommandLine("node"));
+        }
     }
 
     /** Registers only the subcommand that {@code arguments} name, if any, since each costs start-up time. */

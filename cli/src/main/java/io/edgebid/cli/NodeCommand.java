@@ -22,6 +22,10 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        return runNode(configFile);
+    }
+
+    static int runNode(Path configFile) throws IOException, InterruptedException {
         NodeServer server = new NodeServer(ResolvedConfig.load(configFile), NodeCommand::haltProcess);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
         server.start();

@@ -23,9 +23,18 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
             "-Xss512k",
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1",
+            // Otherwise a growing code cache causes full collections, which discard the code that only a burst runs.
+            "-XX:-UseCodeCacheFlushing",
+            "-XX:SweeperThreshold=100",
+            // At a fixed address, the class archive's pages are shared by all nodes of a host.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0",
+            "-XX:TrimNativeHeapInterval=10000",
             "-XX:+UseCompactObjectHeaders",
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
+            "-Dio.netty.leakDetection.level=disabled",
+            "-Dio.netty.jfr.enabled=false",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
 
