@@ -16,7 +16,7 @@ public record NegotiationPolicy(
         double reservePrice,
         double steering,
         boolean bidRevision) {
-    public static final NegotiationPolicy DEFAULT = new NegotiationPolicy(Addressing.SPLIT, 1, 2, -1, 8, true);
+    public static final NegotiationPolicy DEFAULT = new NegotiationPolicy(Addressing.SPLIT, 1, 2, 1.1, 8, true);
 
     /** Who receives an announcement. */
     public enum Addressing {

@@ -7,8 +7,8 @@ import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_NO_REPLY;
 import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_SHEDDING;
 import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_UPLINK;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
-import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT;
+import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_TASK_BUSY;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_TASK_ENDED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
@@ -44,7 +44,7 @@ class RefusalTest extends AbstractProtocolTest {
 
         Answer answer = city.offloadTask(ORIGIN, TASK);
 
-        assertRefused(answer, REFUSAL_REASON_NO_CAPACITY);
+        assertRefused(answer, REFUSAL_REASON_SITE_UNREACHABLE);
         assertThat(answer.getCandidatesList())
                 .extracting(CandidateView::getSite, CandidateView::getReason)
                 .containsExactlyInAnyOrder(
