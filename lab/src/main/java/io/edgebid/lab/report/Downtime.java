@@ -29,6 +29,8 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
     enum Cause {
         MACHINE_LOSS,
         HOST_SITE_LOSS,
+        /** The origin, which places the task again, also lacked a quorum before the task's next start. */
+        HOST_AND_ORIGIN_LOSS,
         /** The task ran at its origin, so no other site could place it again. */
         OWN_SITE_LOSS,
         ORIGIN_LOSS,
@@ -89,7 +91,18 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
                         .filter(outage -> outage.overlaps(causes))
                         .map(outage -> new Downtime(entry.getKey(), outage, restartUs)))
                 .findFirst()
-                .orElse(new Downtime(Cause.UNEXPLAINED, null, restartUs));
+                .orElse(new Downtime(Cause.UNEXPLAINED, null, restartUs))
+                .withOriginOutages(faults.listQuorumOutages(origin));
+    }
+
+    private Downtime withOriginOutages(List<Outage> originOutages) {
+        if (cause != Cause.HOST_SITE_LOSS || outage == null) {
+            return this;
+        }
+        Interval recovery = new Interval(outage.appliedUs(), restartUs);
+        return originOutages.stream().anyMatch(originOutage -> originOutage.overlaps(recovery))
+                ? new Downtime(Cause.HOST_AND_ORIGIN_LOSS, outage, restartUs)
+                : this;
     }
 
     static long countCause(List<Downtime> downtimes, Cause cause) {

@@ -6,6 +6,7 @@ import java.util.List;
  * How tasks came back after faults. Times run from the fault to the task's next start.
  *
  * @param hostSiteLossMs tasks of other origins at a site that lost its quorum or was cut off
+ * @param hostAndOriginLossMs such tasks whose origin lost its quorum too; excluded from {@code hostSiteLossMs}
  * @param ownSiteLossMs tasks at their origin when it lost its quorum, which wait for its return
  * @param stoppedByOriginLossCount stops at a live host while only the origin was lost; expected to be 0
  * @param stoppedWithoutFaultCount stops that no fault explains, such as a lease that lapsed under load
@@ -13,6 +14,7 @@ import java.util.List;
 public record Recovery(
         Percentiles machineLossMs,
         Percentiles hostSiteLossMs,
+        Percentiles hostAndOriginLossMs,
         Percentiles ownSiteLossMs,
         long stoppedByOriginLossCount,
         long stoppedWithoutFaultCount) {
@@ -20,6 +22,7 @@ public record Recovery(
         return new Recovery(
                 measureRecovery(downtimes, Downtime.Cause.MACHINE_LOSS),
                 measureRecovery(downtimes, Downtime.Cause.HOST_SITE_LOSS),
+                measureRecovery(downtimes, Downtime.Cause.HOST_AND_ORIGIN_LOSS),
                 measureRecovery(downtimes, Downtime.Cause.OWN_SITE_LOSS),
                 Downtime.countCause(downtimes, Downtime.Cause.ORIGIN_LOSS),
                 Downtime.countCause(downtimes, Downtime.Cause.UNEXPLAINED));

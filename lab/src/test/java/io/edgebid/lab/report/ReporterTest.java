@@ -120,9 +120,22 @@ class ReporterTest {
                         new Percentiles(1, 3500, 3500, 3500),
                         new Percentiles(1, 5200, 5200, 5200),
                         new Percentiles(0, 0, 0, 0),
+                        new Percentiles(0, 0, 0, 0),
                         1,
                         0));
         assertThat(report.inherentLimits()).isEqualTo(new InherentLimits(3, 0, 0, 0, 0, 0, 1));
+    }
+
+    @Test
+    void separatesHostSiteLossWhileTheOriginIsDown() {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 4500, Reason.LEASE_EXPIRED)
+                .addPartition(HOST, 1000, 9000)
+                .addSitePause(ORIGIN, 2000, 4000)
+                .addRun("a", ORIGIN, 1, 8400, END_MS, null);
+        Recovery recovery = Reporter.createReport(record.build()).recovery();
+        assertThat(recovery.hostSiteLossMs().count()).isZero();
+        assertThat(recovery.hostAndOriginLossMs()).isEqualTo(new Percentiles(1, 7400, 7400, 7400));
     }
 
     private void addRefusedTask(double atMs, int uplinkMbps, double latencyLimitMs, double durationS) {
