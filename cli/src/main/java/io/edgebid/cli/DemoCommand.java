@@ -46,12 +46,17 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         GeneratorSettings settings = Shape.SMALL.createSettings();
+        // Within what two cores serve without queueing.
+        settings.siteCount = 4;
+        settings.originCount = 1;
+        settings.requestCount = 48;
+        settings.burstMs = 4_000;
         Scenario scenario = ScenarioGenerator.generateScenario(settings, SEED);
         Path directory = output == null ? Files.createTempDirectory("edgebid-demo-") : output;
         PrintWriter out = spec.commandLine().getOut();
         out.printf(
-                "%d of %d sites get %d requests in %d ms, and negotiate with the others for capacity.%n",
-                settings.originCount, settings.siteCount, settings.requestCount, settings.burstMs);
+                "One of %d sites gets %d requests in %d ms, and negotiates with the others for capacity.%n",
+                settings.siteCount, settings.requestCount, settings.burstMs);
 
         Benchmark benchmark = new Benchmark(scenario, directory, launchOptions::printProgress);
         try (Cluster cluster =

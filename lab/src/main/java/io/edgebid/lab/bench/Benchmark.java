@@ -6,6 +6,7 @@ import io.edgebid.lab.cluster.ClusterLauncher;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.ClusterSpec;
 import io.edgebid.lab.cluster.FileTrees;
+import io.edgebid.lab.cluster.HostMemory;
 import io.edgebid.lab.cluster.ReadinessMonitor;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.Scenario;
@@ -31,6 +32,8 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
     }
 
     public Cluster startCluster(ClusterLauncher launcher, ClusterSpec spec) throws IOException, InterruptedException {
+        // A refusal must not cost the earlier run's record.
+        HostMemory.checkCapacity(ClusterSpec.listNodes(spec.directory()).size());
         OutputDirectory.prepare(output);
         return launcher.startCity(spec, output.resolve(OutputDirectory.CLUSTER_DIRECTORY));
     }

@@ -89,7 +89,7 @@ record HostFault(
     }
 
     private HistoryLine createLinkLine(WorkloadEvent.Fault fault) {
-        return HistoryLine.ofFault(fault, scheduledUs, new AppliedFault(appliedUs, null, null));
+        return HistoryLine.ofFault(fault, scheduledUs, AppliedFault.ofLinks(appliedUs));
     }
 
     private WorkloadEvent.Fault createMachineFault(double atMs, NodeId node) {

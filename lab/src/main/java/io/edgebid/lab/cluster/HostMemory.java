@@ -9,15 +9,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Refuses to start more nodes than this host's memory holds. */
-final class HostMemory {
-    /** The proportional set size of a voter in a 120-site city, with slack; see journal/jvm-flags.md. */
+public final class HostMemory {
+    /** A node's proportional set size, with slack for a large city; see journal/jvm-flags.md. */
     private static final long NODE_MEMORY_MIB = 150;
 
     private static final Path MEMINFO_FILE = Path.of("/proc/meminfo");
 
     private HostMemory() {}
 
-    static void checkCapacity(int processCount) throws IOException {
+    public static void checkCapacity(int processCount) throws IOException {
         long requiredMib = processCount * NODE_MEMORY_MIB;
         long availableMib = readAvailableMib();
         if (requiredMib > availableMib) {

@@ -99,5 +99,10 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
             @Nullable List<Integer> machines,
             @Nullable Boolean wasVoter) {
         public static final AppliedFault NONE = new AppliedFault(null, null, null);
+
+        /** For a change to links between sites, which hits no machine. */
+        public static AppliedFault ofLinks(long appliedUs) {
+            return new AppliedFault(appliedUs, List.of(), false);
+        }
     }
 }

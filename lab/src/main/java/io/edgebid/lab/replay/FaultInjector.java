@@ -89,7 +89,7 @@ final class FaultInjector {
     }
 
     private void applyFault(Fault fault, Consumer<AppliedFault> onApplied) {
-        Runnable reportApplied = () -> onApplied.accept(new AppliedFault(target.getTimeUs(), null, null));
+        Runnable reportApplied = () -> onApplied.accept(AppliedFault.ofLinks(target.getTimeUs()));
         switch (fault) {
             case Partition partition -> applyLinkFaults(partition.applyTo(linkFaults), reportApplied);
             case Heal _ -> applyLinkFaults(linkFaults.withoutCuts(), reportApplied);

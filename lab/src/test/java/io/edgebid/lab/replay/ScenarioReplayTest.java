@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.ShedAnswer;
 import io.edgebid.api.TaskKind;
+import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RequestOutcome;
@@ -140,8 +141,9 @@ class ScenarioReplayTest {
     void healsAfterAnIsolationThatWaitedForAnElection() {
         target.leaders.addAll(Arrays.asList(null, 1));
 
-        replayEvents(new Isolate(0.0, "a", LEADER), new Heal(1.0));
+        List<HistoryLine> history = replayEvents(new Isolate(0.0, "a", LEADER), new Heal(1.0));
 
+        assertThat(Json.toText(history.getLast())).contains("\"machines\":[]", "\"was_voter\":false");
         assertThat(target.linkFaults)
                 .containsExactly(LinkFaults.NONE.withIsolation(List.of(new NodeId("a", 1))), LinkFaults.NONE);
     }

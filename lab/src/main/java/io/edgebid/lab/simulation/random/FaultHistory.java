@@ -11,7 +11,6 @@ import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The history lines of a run's faults and repairs. Their {@code at_ms} is the time since the city booted. */
 final class FaultHistory {
@@ -35,7 +34,7 @@ final class FaultHistory {
     }
 
     void recordLinkFault(Fault fault) {
-        recordFault(fault, null, null);
+        recordFault(fault, List.of(), false);
     }
 
     void recordMachineFault(MachineFaultFactory factory, SimulatedNode node) {
@@ -46,7 +45,7 @@ final class FaultHistory {
                 node.getStatus().voter());
     }
 
-    private void recordFault(Fault fault, @Nullable List<Integer> machines, @Nullable Boolean wasVoter) {
+    private void recordFault(Fault fault, List<Integer> machines, boolean wasVoter) {
         long nowUs = city.getEvents().getNowUs();
         lines.add(HistoryLine.ofFault(fault, nowUs, new AppliedFault(nowUs, machines, wasVoter)));
         city.reportEvent(fault::toString);
