@@ -21,25 +21,22 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The node processes that this JVM started. Unless detached, they stop on {@link #close} or when this JVM exits. */
 public final class Cluster implements FaultControl, AutoCloseable {
     private static final int LOG_TAIL_LINE_COUNT = 12;
-    /** Keeps the terminal's signals from nodes that outlive this JVM. */
-    private static final List<String> DETACHED_PREFIX = List.of("/usr/bin/setsid");
-    /** A real client has its own machine, so the driver in this JVM must not queue behind the nodes for a core. */
-    private static final List<String> ATTACHED_PREFIX = List.of("/usr/bin/nice", "-n", "10");
+    private static final Path SETSID_EXECUTABLE = Path.of("/usr/bin/setsid");
 
     private final ClusterDirectory directory;
     private final NodeJvm jvm;
-    private final List<String> commandPrefix;
+    private final boolean newSessions;
     private final Thread shutdownHook = new Thread(this::stopNodes, "stop-nodes");
     /** Excludes nodes that were killed on purpose. */
     private final Map<NodeId, Process> processes = new ConcurrentHashMap<>();
 
     private boolean closed;
 
-    Cluster(ClusterDirectory directory, NodeJvm jvm, boolean detached) {
+    /** With {@code newSessions}, the terminal's signals do not reach the nodes. */
+    Cluster(ClusterDirectory directory, NodeJvm jvm, boolean newSessions) {
         this.directory = directory;
         this.jvm = jvm;
-        List<String> prefix = detached ? DETACHED_PREFIX : ATTACHED_PREFIX;
-        this.commandPrefix = Files.isExecutable(Path.of(prefix.getFirst())) ? prefix : List.of();
+        this.newSessions = newSessions && Files.isExecutable(SETSID_EXECUTABLE);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -52,8 +49,10 @@ public final class Cluster implements FaultControl, AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the cluster was stopped");
         }
-        List<String> command = new ArrayList<>(commandPrefix);
-        command.addAll(jvm.createCommand(directory, node));
+        List<String> command = new ArrayList<>(jvm.createCommand(directory, node));
+        if (newSessions) {
+            command.addFirst(SETSID_EXECUTABLE.toString());
+        }
         Process process = new ProcessBuilder(command)
                 .directory(directory.getNodeDirectory(node).toFile())
                 .redirectErrorStream(true)

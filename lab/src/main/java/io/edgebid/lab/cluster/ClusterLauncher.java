@@ -52,7 +52,8 @@ public final class ClusterLauncher {
         }
     }
 
-    private Cluster launchCity(ClusterSpec spec, Path path, boolean detached) throws IOException, InterruptedException {
+    private Cluster launchCity(ClusterSpec spec, Path path, boolean newSessions)
+            throws IOException, InterruptedException {
         List<NodeId> nodes = ClusterSpec.listNodes(spec.directory());
         HostMemory.checkCapacity(nodes.size());
         ClusterDirectory directory = ClusterDirectory.create(path);
@@ -67,7 +68,7 @@ public final class ClusterLauncher {
             Map<NodeId, NodeAddress> addresses =
                     ports.reserveAddresses(nodes, directory.root().toString().hashCode());
             new ClusterGenerator(spec, addresses, null, token).writeHost(directory, nodes);
-            return launchNodes(directory, detached, ReadinessMonitor.Stage.CONNECTED);
+            return launchNodes(directory, newSessions, ReadinessMonitor.Stage.CONNECTED);
         }
     }
 
@@ -80,7 +81,7 @@ public final class ClusterLauncher {
         }
     }
 
-    private Cluster launchNodes(ClusterDirectory directory, boolean detached, ReadinessMonitor.Stage stage)
+    private Cluster launchNodes(ClusterDirectory directory, boolean newSessions, ReadinessMonitor.Stage stage)
             throws IOException, InterruptedException {
         ClusterManifest manifest = ClusterManifest.read(directory.root());
         Map<Path, Long> runningPids = new HashMap<>();
@@ -92,7 +93,7 @@ public final class ClusterLauncher {
         jvm.writeOptionsFile(directory);
 
         progress.accept("starting " + processCount + " nodes");
-        Cluster cluster = new Cluster(directory, jvm, detached);
+        Cluster cluster = new Cluster(directory, jvm, newSessions);
         try {
             List<ClusterManifest.Node> entries = new ArrayList<>();
             for (ClusterManifest.Node entry : manifest.nodes()) {
