@@ -72,3 +72,6 @@ dispatch code, which the preload does not reach.
 
 `cluster down` must stop nodes that a user restarted, and never signal a reused pid, so it matches command lines. The JDK reports
 no arguments once a command line exceeds a page, which a class path can, so the options are in an argument file.
+
+The lower priority was later reverted ("Run a benchmark's nodes at normal priority again"): it raised the count of unknown
+answers, and lets any other load on the host starve the nodes.

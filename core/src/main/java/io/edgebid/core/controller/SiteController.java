@@ -98,6 +98,16 @@ public final class SiteController {
         components.manager.advanceNegotiations(this::endTransaction);
     }
 
+    /** Returns whether the next output has records to commit. */
+    public boolean hasRecords() {
+        return context.hasRecords();
+    }
+
+    /** Returns the frames for this site's nodes that wait for no commit. */
+    public List<Output.NodeFrame> takeImmediateFrames() {
+        return components.workers.takeSuspensions();
+    }
+
     /** Returns everything decided since the last call, or null if there is nothing. */
     public @Nullable Output takeOutput() {
         components.workers.flush();

@@ -207,6 +207,10 @@ public final class LeaderContext {
         return sendableMessages;
     }
 
+    public boolean hasRecords() {
+        return output.hasRecords();
+    }
+
     public @Nullable Output takeOutput() {
         if (output.isEmpty()) {
             return null;

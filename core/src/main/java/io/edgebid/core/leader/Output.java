@@ -41,8 +41,12 @@ public final class Output {
         return leadershipRequired;
     }
 
+    boolean hasRecords() {
+        return !entries.isEmpty() || openEntryBytes > 0;
+    }
+
     boolean isEmpty() {
-        return entries.isEmpty() && openEntryBytes == 0 && siteMessages.isEmpty() && nodeFrames.isEmpty();
+        return !hasRecords() && siteMessages.isEmpty() && nodeFrames.isEmpty();
     }
 
     void addRecord(LedgerRecord record) {

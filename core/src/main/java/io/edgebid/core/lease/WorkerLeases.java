@@ -3,6 +3,7 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Output;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
@@ -60,6 +61,7 @@ public final class WorkerLeases {
     private final Map<Integer, Session> sessionsByNode = new LinkedHashMap<>();
     private final List<Session> sessionsByMachine = new ArrayList<>();
     private final List<Session> sessionsWithCommand = new ArrayList<>();
+    private final Map<Session, WorkerCommand.Builder> suspensions = new LinkedHashMap<>();
     private long sequenceNumber;
 
     public WorkerLeases(LeaderContext context, SiteLeaseHolder siteLeases) {
@@ -158,18 +160,32 @@ public final class WorkerLeases {
         if (assignment.hasLease()) {
             session.siteLeases.add(assignment.getLease());
         }
-        instruct(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
+        expectReport(session);
+        getCommand(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
     }
 
     public void stopExecution(Reservation reservation, StopReason reason) {
-        instruct(sessionsByMachine.get(reservation.getMachine()))
-                .addStops(StopExecution.newBuilder()
-                        .setExecutionId(reservation.getExecutionId())
-                        .setReason(reason));
+        Session session = sessionsByMachine.get(reservation.getMachine());
+        expectReport(session);
+        WorkerCommand.Builder command = reason == StopReason.STOP_REASON_SUSPENDED
+                ? suspensions.computeIfAbsent(session, _ -> WorkerCommand.newBuilder())
+                : getCommand(session);
+        command.addStops(StopExecution.newBuilder()
+                .setExecutionId(reservation.getExecutionId())
+                .setReason(reason));
     }
 
     public void forgetExecution(int node, long executionId) {
         getCommand(requireNonNull(sessionsByNode.get(node))).addForgetExecutionIds(executionId);
+    }
+
+    /** Returns the commands that suspend tasks. A suspension depends on no record, so it need not wait for a commit. */
+    public List<Output.NodeFrame> takeSuspensions() {
+        List<Output.NodeFrame> frames = new ArrayList<>();
+        suspensions.forEach((session, command) -> frames.add(
+                new Output.NodeFrame(session.node, toFrame(session, command).build())));
+        suspensions.clear();
+        return frames;
     }
 
     /** Sends each worker one command with everything decided for it since the last call. */
@@ -181,15 +197,17 @@ public final class WorkerLeases {
                     addGrant(session, command);
                 }
                 sequenceNumber++;
-                command.setTerm(context.getLedger().getTerm())
-                        .setSequenceNumber(sequenceNumber)
-                        .setIncarnation(session.incarnation);
-                context.sendToNode(session.node, Frame.newBuilder().setWorkerCommand(command));
+                context.sendToNode(session.node, toFrame(session, command.setSequenceNumber(sequenceNumber)));
             }
             session.command = null;
             session.siteLeases.clear();
         }
         sessionsWithCommand.clear();
+    }
+
+    private Frame.Builder toFrame(Session session, WorkerCommand.Builder command) {
+        return Frame.newBuilder()
+                .setWorkerCommand(command.setTerm(context.getLedger().getTerm()).setIncarnation(session.incarnation));
     }
 
     /** The worker counts from when it sent its report, and this leader from the later moment when that arrived. */
@@ -247,11 +265,10 @@ public final class WorkerLeases {
         }
     }
 
-    private WorkerCommand.Builder instruct(Session session) {
+    private void expectReport(Session session) {
         if (session.unansweredSinceNanos == Timing.NEVER) {
             session.unansweredSinceNanos = context.getNowNanos();
         }
-        return getCommand(session);
     }
 
     private WorkerCommand.Builder getCommand(Session session) {

@@ -134,11 +134,18 @@ public final class Worker {
     public void handleCommand(WorkerCommand command, long nowNanos) {
         // Before any renewal: the leader may already have restarted these tasks elsewhere.
         stopExpired(nowNanos);
-        boolean inOrder =
-                command.getTerm() == term ? command.getSequenceNumber() > sequenceNumber : command.getTerm() > term;
-        if (command.getIncarnation() != incarnation || !inOrder) {
+        if (command.getIncarnation() != incarnation || command.getTerm() < term) {
             return;
         }
+        // A stop is safe in any order.
+        command.getStopsList().forEach(stop -> stopExecution(stop.getExecutionId(), stop.getReason(), nowNanos));
+        if (command.getTerm() > term || command.getSequenceNumber() > sequenceNumber) {
+            applyOrderedCommand(command, nowNanos);
+        }
+        reportChanges(nowNanos);
+    }
+
+    private void applyOrderedCommand(WorkerCommand command, long nowNanos) {
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         if (command.getWorkerLeaseNanos() > 0) {
@@ -148,7 +155,7 @@ public final class Worker {
             SiteLease lease = getSiteLease(grant.getLease());
             lease.expiryNanos = Math.max(lease.expiryNanos, command.getLeaseStartNanos() + grant.getDurationNanos());
         }
-        command.getStopsList().forEach(stop -> stopExecution(stop.getExecutionId(), stop.getReason(), nowNanos));
+
         command.getStartsList().forEach(assignment -> startExecution(assignment, nowNanos));
         for (long executionId : command.getForgetExecutionIdsList()) {
             if (running.containsKey(executionId)) {
@@ -156,7 +163,6 @@ public final class Worker {
             }
             stopped.remove(executionId);
         }
-        reportChanges(nowNanos);
     }
 
     /** Stops every task. The caller delivers no command afterwards. */

@@ -37,6 +37,7 @@ final class LeaderRuntime {
     private final NodeObserver observer;
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
+    private final CommitPacer pacer = new CommitPacer();
     private int inFlightCount;
     private long wakeNanos = Long.MAX_VALUE;
     private boolean flushRequested;
@@ -82,7 +83,8 @@ final class LeaderRuntime {
             return;
         }
         controller.endBatch(loop.nanoTime());
-        Output output = inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
+        boolean paced = controller.hasRecords() && loop.nanoTime() < pacer.getNextNanos();
+        Output output = !paced && inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
         if (output != null) {
             enqueue(output);
         }
@@ -93,8 +95,9 @@ final class LeaderRuntime {
         while (!pendingOutputs.isEmpty() && pendingOutputs.element().incompleteCount == 0) {
             release(pendingOutputs.remove().output);
         }
+        controller.takeImmediateFrames().forEach(this::sendFrame);
         controller.sendEnvelopes(this::sendEnvelope, loop::nanoTime);
-        scheduleWake(controller.getNextDueNanos());
+        scheduleWake(Math.min(controller.getNextDueNanos(), paced ? pacer.getNextNanos() : Long.MAX_VALUE));
     }
 
     private void enqueue(Output output) {
@@ -108,7 +111,9 @@ final class LeaderRuntime {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.append(entry.toByteString(), onComplete));
         }
-        if (output.getEntries().isEmpty() && output.isLeadershipRequired()) {
+        if (!output.getEntries().isEmpty()) {
+            pacer.recordCommit(loop.nanoTime());
+        } else if (output.isLeadershipRequired()) {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.confirmLeadership(onComplete));
         }
@@ -116,8 +121,12 @@ final class LeaderRuntime {
     }
 
     private void release(Output output) {
-        output.getNodeFrames().forEach(frame -> sender.send(new NodeId(siteId, frame.node()), frame.frame()));
+        output.getNodeFrames().forEach(this::sendFrame);
         controller.releaseSiteMessages(output);
+    }
+
+    private void sendFrame(Output.NodeFrame frame) {
+        sender.send(new NodeId(siteId, frame.node()), frame.frame());
     }
 
     private void sendEnvelope(String site, List<Integer> nodes, SiteEnvelope envelope, boolean background) {
