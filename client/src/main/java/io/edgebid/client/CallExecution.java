@@ -121,6 +121,8 @@ final class CallExecution<T> {
             } catch (InvalidInputException e) {
                 recordFailure(attempt.nodeIndex(), e.getMessage());
             }
+        } else if (response.cause() instanceof NodeConnections.StaleConnectionException) {
+            attemptedNodes.clear(attempt.nodeIndex());
         } else if (!response.isCancelled()) {
             recordFailure(attempt.nodeIndex(), response.cause().getMessage());
         }

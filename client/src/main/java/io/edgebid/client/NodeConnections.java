@@ -23,6 +23,9 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.URI;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +38,19 @@ final class NodeConnections {
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     record Response(int status, boolean leader, byte[] body) {}
 
+    /** A reused connection failed, which does not show that the node is down: its host may have rebooted since. */
+    static final class StaleConnectionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        StaleConnectionException(Throwable cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
     private final URI url;
     private final EventLoop loop;
     private final ChannelPool pool;
+    private final Set<Channel> idleChannels = new HashSet<>();
 
     NodeConnections(EventLoop loop, URI url) {
         if (!"http".equalsIgnoreCase(url.getScheme())
@@ -57,11 +70,19 @@ final class NodeConnections {
         var initializer = new AbstractChannelPoolHandler() {
             @Override
             public void channelCreated(Channel channel) {
+                channel.closeFuture().addListener(_ -> idleChannels.remove(channel));
                 channel.pipeline()
                         .addLast(
                                 new HttpClientCodec(),
                                 new HttpObjectAggregator(MAX_RESPONSE_BYTES),
                                 new ResponseHandler());
+            }
+
+            @Override
+            public void channelReleased(Channel channel) {
+                if (channel.isOpen()) {
+                    idleChannels.add(channel);
+                }
             }
         };
         this.pool = new FixedChannelPool(bootstrap, initializer, MAX_CONNECTION_COUNT, /* maxPendingAcquires= */ 1);
@@ -93,6 +114,7 @@ final class NodeConnections {
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         private @Nullable Promise<Response> expectedResponse;
+        private boolean reused;
 
         ResponseHandler() {
             super(FullHttpResponse.class);
@@ -100,6 +122,7 @@ final class NodeConnections {
 
         void expectResponse(Channel channel, Promise<Response> response) {
             expectedResponse = response;
+            reused = idleChannels.remove(channel);
             response.addListener(_ -> {
                 expectedResponse = null;
                 if (!response.isSuccess()) {
@@ -128,17 +151,27 @@ final class NodeConnections {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            if (expectedResponse != null) {
-                expectedResponse.tryFailure(new IOException("connection closed"));
-            }
+            failResponse(new IOException("connection closed"));
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             var _ = context.close();
-            if (expectedResponse != null) {
-                expectedResponse.tryFailure(cause);
+            failResponse(cause);
+        }
+
+        private void failResponse(Throwable cause) {
+            Promise<Response> response = expectedResponse;
+            if (response == null) {
+                return;
             }
+            if (reused) {
+                // A power loss closes no connection, so each of the others would fail one more attempt.
+                for (Channel channel : List.copyOf(idleChannels)) {
+                    var _ = channel.close();
+                }
+            }
+            response.tryFailure(reused ? new StaleConnectionException(cause) : cause);
         }
     }
 }

@@ -110,6 +110,24 @@ class SiteClientTest {
     }
 
     @Test
+    void repeatsRequestOnNewConnectionAfterReusedConnectionFails() throws Exception {
+        SiteClient nodeClient = createClient(first.getUrl());
+        var opened = nodeClient.openConnections(3);
+        List<HttpExchange> probes = List.of(first.takeRequest(), first.takeRequest(), first.takeRequest());
+        var staleAddresses = probes.stream().map(HttpExchange::getRemoteAddress).toList();
+        for (HttpExchange probe : probes) {
+            StubNode.sendResponse(probe, HEALTH, true);
+        }
+        opened.join();
+
+        var health = nodeClient.getHealth();
+        first.takeRequest().close();
+
+        assertThat(first.answerRequest(HEALTH).getRemoteAddress()).isNotIn(staleAddresses);
+        assertThat(health.join()).isEqualTo(HEALTH);
+    }
+
+    @Test
     void treatsClientErrorAsDefinite() throws Exception {
         var answer = client.offloadTask("a");
         first.answerRequest(ProblemType.TASK_NOT_FOUND.createProblem("no task a"));
