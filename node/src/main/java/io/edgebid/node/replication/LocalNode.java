@@ -69,7 +69,10 @@ final class LocalNode {
 
     /** Starts the group of the accepted fence from the stored log. */
     void foundGroup(List<Member> firstVoters) {
-        SnapshotEntry snapshot = ReplicaStateMachine.createFirstSnapshot(replica, store.loadLog(), firstVoters);
+        boolean groupCommitted =
+                commitPoint.getPosition().getGroup().equals(store.getPosition().getGroup());
+        SnapshotEntry snapshot =
+                ReplicaStateMachine.createFirstSnapshot(replica, store.loadLog(), groupCommitted, firstVoters);
         member = RaftMember.createFounder(this, fence.getGroup(), snapshot);
         member.saveLog();
         member.start();

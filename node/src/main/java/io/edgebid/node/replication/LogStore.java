@@ -46,7 +46,7 @@ final class LogStore {
     private int slowSyncCount;
 
     /** A snapshot and the entries after it. */
-    record StoredLog(ByteString snapshot, List<RaftEntry> entries) {}
+    record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
 
     LogStore(Disk disk, EventLoop loop) {
         this.disk = disk;
@@ -71,7 +71,7 @@ final class LogStore {
         } catch (IOException e) {
             throw describeFailure("read", e);
         }
-        return new StoredLog(ByteString.copyFrom(chunks), entries);
+        return new StoredLog(snapshotIndex, ByteString.copyFrom(chunks), entries);
     }
 
     /**

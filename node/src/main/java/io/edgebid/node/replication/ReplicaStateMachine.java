@@ -1,7 +1,9 @@
 package io.edgebid.node.replication;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.node.proto.CommitPoint;
+import io.edgebid.node.proto.FirstSnapshot;
 import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.RaftEntry;
@@ -27,6 +29,8 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     private final LocalNode local;
     private final RaftMember member;
     private final Replica replica;
+    /** Those of the first snapshot, until the group's first entry commits them. */
+    private List<RaftEntry> recoveredEntries = List.of();
 
     ReplicaStateMachine(LocalNode local, RaftMember member) {
         this.local = local;
@@ -34,21 +38,28 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
         this.replica = local.getReplica();
     }
 
-    /** Applies all of {@code log} to {@code replica}, and returns the result as the first snapshot of a new group. */
-    static SnapshotEntry createFirstSnapshot(Replica replica, LogStore.StoredLog log, List<Member> voters) {
-        replica.installSnapshot(log.snapshot());
-        for (RaftEntry entry : log.entries()) {
-            if (entry.hasData()) {
-                replica.applyEntry(entry.getData(), OptionalLong.empty());
-            } else if (entry.hasNewTermGroupEpoch()) {
-                replica.applyNewTerm(entry.getNewTermGroupEpoch());
-            }
+    /**
+     * Packs {@code log} into the first snapshot of a new group, so that a voter stores either all of it or none.
+     *
+     * @param groupCommitted whether the group of {@code log} is known to have committed an entry
+     */
+    static SnapshotEntry createFirstSnapshot(
+            Replica replica, LogStore.StoredLog log, boolean groupCommitted, List<Member> voters) {
+        FirstSnapshot.Builder snapshot = log.snapshotIndex() == FIRST_INDEX
+                ? parseFirstSnapshot(log.snapshot()).toBuilder()
+                : FirstSnapshot.newBuilder().setState(log.snapshot());
+        // Otherwise repeated recoveries would accumulate entries without limit.
+        if (groupCommitted && snapshot.getRecoveredEntriesCount() > 0) {
+            replica.installSnapshot(snapshot.getState());
+            applyRecoveredEntries(replica, snapshot.getRecoveredEntriesList());
+            snapshot.setState(replica.takeSnapshot()).clearRecoveredEntries();
         }
+        snapshot.addAllRecoveredEntries(log.entries());
         RaftGroupMembersView members = EntryCodec.decodeMembership(Membership.newBuilder()
                 .setLogIndex(FIRST_INDEX)
                 .addAllVoters(voters)
                 .build());
-        List<ByteString> chunks = splitSnapshot(replica.takeSnapshot());
+        List<ByteString> chunks = splitSnapshot(snapshot.build().toByteString());
         return EntryCodec.MODELS
                 .createSnapshotEntryBuilder()
                 .setIndex(FIRST_INDEX)
@@ -58,6 +69,24 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
                                 0, FIRST_INDEX, members, index, chunks.size(), chunks.get(index)))
                         .toList())
                 .build();
+    }
+
+    private static FirstSnapshot parseFirstSnapshot(ByteString bytes) {
+        try {
+            return FirstSnapshot.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the first snapshot of the replicated log is malformed", e);
+        }
+    }
+
+    private static void applyRecoveredEntries(Replica replica, List<RaftEntry> entries) {
+        for (RaftEntry entry : entries) {
+            if (entry.hasData()) {
+                replica.applyEntry(entry.getData(), OptionalLong.empty());
+            } else if (entry.hasNewTermGroupEpoch()) {
+                replica.applyNewTerm(entry.getNewTermGroupEpoch());
+            }
+        }
     }
 
     /** Returns at least one chunk. */
@@ -74,6 +103,8 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     }
 
     private void applyOperation(long index, Operation operation) {
+        applyRecoveredEntries(replica, recoveredEntries);
+        recoveredEntries = List.of();
         switch (operation) {
             case Operation.Data data -> replica.applyEntry(data.bytes(), OptionalLong.of(data.appendedNanos()));
             case Operation.NewTerm newTerm -> {
@@ -111,9 +142,18 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     public void installSnapshot(long index, List<Object> chunks) {
         ByteString bytes =
                 ByteString.copyFrom(chunks.stream().map(ByteString.class::cast).toList());
-        local.getLoop().runGuarded(() -> replica.installSnapshot(bytes));
-        // The first snapshot may not have reached a quorum yet.
-        if (index > FIRST_INDEX) {
+        local.getLoop().runGuarded(() -> restoreState(index, bytes));
+    }
+
+    private void restoreState(long index, ByteString bytes) {
+        if (index == FIRST_INDEX) {
+            // The first snapshot may not have reached a quorum yet.
+            FirstSnapshot snapshot = parseFirstSnapshot(bytes);
+            replica.installSnapshot(snapshot.getState());
+            recoveredEntries = snapshot.getRecoveredEntriesList();
+        } else {
+            replica.installSnapshot(bytes);
+            recoveredEntries = List.of();
             SnapshotEntry snapshot = member.getState().log().snapshotEntry();
             recordCommitPoint(snapshot, snapshot.getGroupMembersView());
         }

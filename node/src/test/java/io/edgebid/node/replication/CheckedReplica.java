@@ -11,6 +11,7 @@ final class CheckedReplica implements Replica {
     long groupEpoch;
     int entryCount;
     boolean leading;
+    boolean snapshotInstalled;
     int inFlightCount;
     /** How much later than the true append time the last entry's {@code appendedNanos} was. */
     long lastAgeErrorNanos;
@@ -68,9 +69,8 @@ final class CheckedReplica implements Replica {
         hash = hash * 1_000_003 + entry.hashCode();
         requireThat(
                 site.committedHashes.getOrDefault(entryCount, hash) == hash, "a committed entry was lost or replaced");
-        // A recovery also applies entries that commit only if its group does.
+        site.committedHashes.put(entryCount, hash);
         if (appendedNanos.isPresent()) {
-            site.committedHashes.put(entryCount, hash);
             lastAgeErrorNanos = appendedNanos.getAsLong() - node.clockOffsetNanos - data.getLong();
             requireThat(lastAgeErrorNanos >= 0, "appendedNanos precedes the append");
         }
@@ -99,6 +99,7 @@ final class CheckedReplica implements Replica {
     @Override
     public void installSnapshot(ByteString snapshot) {
         requireThat(!leading, "snapshot before onLeadershipLost");
+        snapshotInstalled = true;
         ByteBuffer data = snapshot.isEmpty()
                 ? ByteBuffer.allocate(28)
                 : snapshot.substring(site.snapshotPaddingBytes).asReadOnlyByteBuffer();

@@ -128,6 +128,22 @@ class VoterRestartTest {
         }
     }
 
+    @Test
+    void founderAppliesNoEntryThatOnlyItsDiskHolds() {
+        int founder = site.awaitLeader().index;
+        site.isolateNode(founder);
+        site.nodes.get(founder).replica.appendEntry(0, () -> {});
+        site.runFor(10);
+        IntStream.range(0, 3).forEach(site::restartNode);
+        site.blockedLinks.clear();
+        site.nodes.get(founder).syncNanos = 50 * SimulatedSite.MILLISECOND;
+        site.runUntil(3000, () -> site.nodes.get(founder).replica.snapshotInstalled);
+
+        site.restartNode(founder, new MemoryDisk());
+
+        assertEntryCount(10);
+    }
+
     /** Stops when node 3, the replacement for the isolated node 2, is saving the log that it received as a learner. */
     private void startReplacement() {
         site.nodes.subList(4, 6).forEach(SimulatedNode::crash);
@@ -180,7 +196,7 @@ class VoterRestartTest {
         IntStream.range(1, 4).forEach(site::restartNode);
         site.restartNode(0, new MemoryDisk());
         site.nodes.get(3).syncNanos = 50 * SimulatedSite.MILLISECOND;
-        site.runUntil(3000, () -> site.nodes.get(3).replica.entryCount == 10);
+        site.runUntil(3000, () -> site.nodes.get(3).replica.snapshotInstalled);
         site.nodes.subList(1, 3).forEach(SimulatedNode::crash);
         assertRecoveryWaitsFor(3, 0);
     }
