@@ -35,6 +35,11 @@ public final class Timing {
         return (long) (millis * 1_000_000);
     }
 
+    /** Returns the longest round trip on this clock that is within {@code latencyLimitMs} in real time. */
+    public static long fromLatencyLimit(double latencyLimitMs) {
+        return fromMillis(latencyLimitMs * MIN_CLOCK_RATE);
+    }
+
     public static double toMillis(long nanos) {
         return nanos / 1e6;
     }

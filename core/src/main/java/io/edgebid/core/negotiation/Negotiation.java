@@ -25,7 +25,7 @@ final class Negotiation {
         this.demand = demand;
         this.resources = Resources.of(demand.spec());
         // Round trips are measured on this node's clock, which may run slow.
-        this.limitNanos = Timing.fromMillis(demand.spec().getLatencyLimitMs() * Timing.MIN_CLOCK_RATE);
+        this.limitNanos = Timing.fromLatencyLimit(demand.spec().getLatencyLimitMs());
         this.startNanos = startNanos;
         this.onResult = onResult;
     }

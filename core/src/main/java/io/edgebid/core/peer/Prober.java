@@ -4,11 +4,14 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Probe;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Measures round trips to the candidates at a bounded rate, and asks the nearest few for their load. */
 public final class Prober {
@@ -24,6 +27,8 @@ public final class Prober {
     private static final long OUTLIER_INTERVAL = Timing.fromMillis(1000);
 
     private static final int SLOW_OUTLIER_COUNT = 2;
+    /** Replaces a window that blocks a pending task within 4 s. */
+    private static final long BLOCKING_INTERVAL = Timing.fromMillis(150);
 
     private final LeaderContext context;
     private final PeerTable peers;
@@ -57,11 +62,15 @@ public final class Prober {
             neighborsNanos = context.getNowNanos();
             neighbors = Set.copyOf(peers.listNearestCandidates(NEIGHBOR_COUNT));
         }
+        NavigableSet<Long> pendingLimitsNanos = new TreeSet<>();
+        for (TaskRecord task : context.getLedger().getTasks().listPending()) {
+            pendingLimitsNanos.add(Timing.fromLatencyLimit(task.getSpec().getLatencyLimitMs()));
+        }
         int probeCount = 0;
         for (int visited = 0; visited < candidates.size() && probeCount < MAX_PROBES_PER_TICK; visited++) {
             nextIndex = (nextIndex + 1) % candidates.size();
             Peer peer = candidates.get(nextIndex);
-            if (isDue(peer)) {
+            if (isDue(peer, pendingLimitsNanos)) {
                 sendProbe(peer);
                 probeCount++;
             }
@@ -96,7 +105,7 @@ public final class Prober {
                 .allMatch(peer -> peer.getRtt().isSettled() || (ignoreSilent && peers.isSilent(peer)));
     }
 
-    private boolean isDue(Peer peer) {
+    private boolean isDue(Peer peer, NavigableSet<Long> pendingLimitsNanos) {
         long age = context.getAge(peer.getProbeNanos());
         RttEstimator rtt = peer.getRtt();
         if (peer.getSilenceNanos(context.getNowNanos()) > 0) {
@@ -107,6 +116,11 @@ public final class Prober {
         }
         if (rtt.getOutlierCount() > 0) {
             return age >= OUTLIER_INTERVAL;
+        }
+        // A few slow samples can keep the upper bound over a limit that the median meets.
+        Long limitNanos = pendingLimitsNanos.ceiling(rtt.getMedianNanos());
+        if (limitNanos != null && limitNanos < rtt.getUpperBoundNanos()) {
+            return age >= BLOCKING_INTERVAL;
         }
         return age >= getSteadyInterval()
                 || (age >= WATCHED_INTERVAL

@@ -15,6 +15,7 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
+import io.edgebid.node.emulation.Link;
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -170,5 +171,28 @@ class RegressionTest {
         assertThat(city.listRunningSites("camera")).containsExactly("a");
         assertThat(city.getSite("a").getCommitted().getUplinkMbps()).isEqualTo(10);
         city.assertSafety();
+    }
+
+    @Test
+    void slowSamplesDoNotKeepTaskPending() {
+        CityFixture city = CityFixture.builder()
+                .addSite(CitySite.of("a", null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(1, 1, 1024))))
+                .addSites("b")
+                .startCity();
+        city.submitTask("a", createTask("camera").setLatencyLimitMs(15));
+        var jitteryLink = new Link("a", "b", 11, 2.75);
+        city.changeLinks(faults -> faults.withLink(jitteryLink));
+        city.advanceMillis(60_000);
+        // Over the limit, but too close to the median to count as outliers.
+        city.setRoundTrip("a", "b", 16);
+        city.advanceMillis(5000);
+        city.changeLinks(faults -> faults.withLink(jitteryLink));
+        assertThat(city.offloadTask("a", "camera").getReason())
+                .isEqualTo(RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT);
+
+        city.getNode("a", 3).kill();
+        city.advanceMillis(8000);
+
+        assertThat(city.listRunningSites("camera")).containsExactly("b");
     }
 }
