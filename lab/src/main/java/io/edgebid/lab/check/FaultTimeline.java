@@ -84,6 +84,11 @@ public final class FaultTimeline {
                         && outage.outage().overlaps(interval));
     }
 
+    boolean hasVoterOutage(String site, Interval interval) {
+        return streamMachineOutages(site)
+                .anyMatch(machine -> machine.isVoter() && machine.outage().overlaps(interval));
+    }
+
     boolean hasMachineOutage(String site, Interval interval) {
         return streamMachineOutages(site).anyMatch(machine -> machine.outage().overlaps(interval));
     }

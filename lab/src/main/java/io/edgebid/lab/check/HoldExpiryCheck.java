@@ -64,7 +64,7 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                 .isPresent();
         return task.requests().stream()
                 .anyMatch(request -> request.scheduledUs() <= beforeOutage.endUs()
-                        && (!wasRunning
+                        && ((!wasRunning && !request.answer().isRefused())
                                 || requireNonNullElse(request.answer().answeredUs(), Interval.NEVER)
                                         >= beforeOutage.startUs()));
     }

@@ -144,7 +144,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             // A revocation may already be committed while the host still runs under its last grant.
             // The silence that leads to it may begin with a failover, before the disconnection.
             Interval beforeRerun = new Interval(completed.endUs() - FaultTimeline.MAX_LEASE_US, rerunUs);
-            boolean mayHaveFailover = faults.hasMachineOutage(completed.site(), beforeRerun);
+            boolean mayHaveFailover = faults.hasVoterOutage(completed.site(), beforeRerun);
             Interval revocationCauses =
                     beforeRerun.extendBy(0, (mayHaveFailover ? MAX_FAILOVER_US : 0) - MIN_REVOCATION_US);
             List<Outage> disconnections = faults.listDisconnections(submit.site(), completed.site());

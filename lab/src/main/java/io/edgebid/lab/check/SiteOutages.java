@@ -21,6 +21,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import io.edgebid.node.record.LedgerLine;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +38,8 @@ final class SiteOutages {
     private final List<MachineOutage> machineOutages = new ArrayList<>();
     private final List<Outage> quorumOutages = new ArrayList<>();
 
-    record MachineOutage(int machine, boolean isVoter, boolean isCrash, Outage outage) {
+    /** {@code process} is the lowest machine of the process that failed. */
+    record MachineOutage(int machine, int process, boolean isVoter, boolean isCrash, Outage outage) {
         long getRejoinUs() {
             return Math.min(Interval.NEVER, outage.endUs() + (isCrash ? MAX_STARTUP_US : 0));
         }
@@ -57,7 +59,8 @@ final class SiteOutages {
                             ? new Outage(line.scheduledUs(), Outage.getAppliedUs(line), Outage.getAppliedUs(line))
                             : Outage.of(faults, index, later -> isRepair(later, fault, machine));
                     boolean isCrash = fault instanceof Kill || fault instanceof Restart;
-                    machineOutages.add(new MachineOutage(machine, isVoter(line, fault, machine), isCrash, outage));
+                    machineOutages.add(new MachineOutage(
+                            machine, getProcess(line, fault, machine), isVoter(line, fault, machine), isCrash, outage));
                 }
             }
         }
@@ -67,8 +70,7 @@ final class SiteOutages {
         } else {
             observedOutages.stream()
                     .filter(outage -> outage.site().equals(site.id()))
-                    .forEach(outage ->
-                            quorumOutages.add(new Outage(outage.startUs(), outage.leaderEndUs(), outage.endUs())));
+                    .forEach(this::addObservedOutage);
         }
     }
 
@@ -93,8 +95,11 @@ final class SiteOutages {
         if (fault.machine().equals(MachineSelector.Role.ALL)) {
             return machine < Site.VOTER_COUNT;
         }
-        return requireNonNullElse(line.appliedFault().wasVoter(), false)
-                && machine == Collections.min(listMachines(line, fault));
+        return requireNonNullElse(line.appliedFault().wasVoter(), false) && machine == getProcess(line, fault, machine);
+    }
+
+    private int getProcess(HistoryLine line, MachineFault fault, int machine) {
+        return fault.machine().equals(MachineSelector.Role.ALL) ? machine : Collections.min(listMachines(line, fault));
     }
 
     private boolean isRepair(HistoryLine line, MachineFault fault, int machine) {
@@ -107,6 +112,33 @@ final class SiteOutages {
                 && listMachines(line, repair).contains(machine);
     }
 
+    /**
+     * An observation relies on the nodes' own view of who votes, so it counts only as far as the history explains it. It
+     * must begin with two failed processes, or with one while the site recovers from the previous outage, and it ends
+     * at most {@link #MAX_STARTUP_US} after the last repair.
+     */
+    private void addObservedOutage(QuorumOutage observed) {
+        Interval causes = new Interval(observed.startUs() - MAX_STARTUP_US, observed.startUs());
+        long failedProcessCount = machineOutages.stream()
+                .filter(machine -> machine.outage().overlaps(causes))
+                .mapToInt(MachineOutage::process)
+                .distinct()
+                .count();
+        boolean recovering = quorumOutages.stream().anyMatch(outage -> outage.overlaps(causes));
+        if (failedProcessCount > (recovering ? 0 : getToleratedCount())) {
+            List<Outage> outages = machineOutages.stream()
+                    .map(MachineOutage::outage)
+                    .sorted(Comparator.comparingLong(Outage::scheduledUs))
+                    .toList();
+            long endUs = Math.min(observed.endUs(), Outage.extendDeadline(causes.startUs(), MAX_STARTUP_US, outages));
+            quorumOutages.add(new Outage(observed.startUs(), Math.min(observed.leaderEndUs(), endUs), endUs));
+        }
+    }
+
+    private int getToleratedCount() {
+        return (Math.min(machineCount, Site.VOTER_COUNT) - 1) / 2;
+    }
+
     private void findQuorumOutages(List<LedgerLine> ledger) {
         List<MachineOutage> voterOutages =
                 machineOutages.stream().filter(MachineOutage::isVoter).toList();
@@ -115,7 +147,6 @@ final class SiteOutages {
                 .distinct()
                 .sorted()
                 .toArray();
-        int toleratedCount = (Math.min(machineCount, Site.VOTER_COUNT) - 1) / 2;
         // A crashed voter votes again only once a quorum admits it, or once all voters are back.
         Set<Integer> crashedVoters = new HashSet<>();
         for (int index = 0; index + 1 < boundariesUs.length; index++) {
@@ -134,7 +165,7 @@ final class SiteOutages {
             if (!missingVoters.isEmpty()) {
                 missingVoters.addAll(crashedVoters);
             }
-            if (missingVoters.size() > toleratedCount) {
+            if (missingVoters.size() > getToleratedCount()) {
                 // A commit proves a quorum: a dead voter was replaced, or a restarted one has rejoined.
                 long endUs =
                         Math.min(boundariesUs[index + 1], findFirstChangeUs(ledger, appliedUs + MAX_APPLY_DELAY_US));

@@ -40,6 +40,19 @@ class AnswerCheckTest extends CheckerFixture {
     }
 
     @Test
+    void acceptsObservedQuorumOutageOnlyAsFarAsFaultsExplainIt() {
+        record.setObservedQuorumOutage(ORIGIN, 900, END_MS)
+                .addSubmit(1000, "a", Answer.NONE)
+                .addCrash(ORIGIN, 0, 100, 200)
+                .addCrash(ORIGIN, 0, 900, 2000);
+        assertBrokenRules(Rule.ANSWER_DEADLINE);
+        record.addCrash(ORIGIN, 1, 900, 2000);
+        assertNoViolation();
+        record.addSubmit(7001, "b", Answer.NONE);
+        assertBrokenRules(Rule.ANSWER_DEADLINE);
+    }
+
+    @Test
     void countsMachinesOfOneProcessAsOneVoter() {
         record.addSubmit(1000, "a", Answer.NONE).addFault(new Kill(900.0, ORIGIN, MachineSelector.Role.LEADER), 0, 2);
         assertBrokenRules(Rule.ANSWER_DEADLINE);

@@ -47,6 +47,15 @@ class HoldExpiryCheckTest extends CheckerFixture {
     }
 
     @Test
+    void rejectsAdmissionOfTaskRefusedLongBeforeQuorumLoss() {
+        record.addSubmit(0, "b", createRefused(100))
+                .addHold("a", HOST, 4000, 9500)
+                .addSitePause(HOST, 4500, 9000)
+                .addHold("b", HOST, 9400, 9500);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @Test
     void requiresExpirySoonAfterQuorumReturns() {
         record.addHold("a", HOST, 1000, 12_001).addSitePause(HOST, 1500, 9000);
         assertBrokenRules(Rule.HOLD_OVERDUE);

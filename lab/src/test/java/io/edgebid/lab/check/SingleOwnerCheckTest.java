@@ -142,4 +142,16 @@ class SingleOwnerCheckTest extends CheckerFixture {
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_COMPLETION).toArray(Rule[]::new));
     }
+
+    @Test
+    void excusesEarlyRevocationOnlyIfVoterFailed() {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 1000, Reason.COMPLETED)
+                .addPartition(HOST, 1500, 10_000)
+                .addRun("a", ORIGIN, 0, 4000, END_MS, null)
+                .addFault(new Kill(900.0, HOST, new MachineSelector.Index(2)), List.of(2), false);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+        record.addCrash(HOST, 1, 900, 9000);
+        assertNoViolation();
+    }
 }

@@ -7,6 +7,7 @@ import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Resources;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.HistoryLine.AppliedFault;
+import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -52,6 +53,7 @@ public final class RecordBuilder {
     private final List<List<ExecutionLine>> executionLogs = new ArrayList<>();
     private final Map<String, List<LedgerLine>> ledgers = new TreeMap<>();
     private long clockErrorUs;
+    private List<QuorumOutage> quorumOutages;
 
     public static Submit createSubmit(Double atMs, String task, Integer forwardingMbps) {
         return new Submit(atMs, task, ORIGIN, TaskKind.CAMERA, "detector", 1, 100, 10, 50, 3_600, null, forwardingMbps);
@@ -67,6 +69,11 @@ public final class RecordBuilder {
 
     public RecordBuilder setClockErrorMs(long errorMs) {
         clockErrorUs = errorMs * 1000;
+        return this;
+    }
+
+    public RecordBuilder setObservedQuorumOutage(String site, long startMs, long endMs) {
+        quorumOutages = List.of(new QuorumOutage(site, startMs * 1000, startMs * 1000, endMs * 1000));
         return this;
     }
 
@@ -196,7 +203,7 @@ public final class RecordBuilder {
                         merged.put(site.id(), RunRecord.mergeReplicas(ledgers.getOrDefault(site.id(), List.of()))));
         return new RunRecord(
                 CITY,
-                new RunMetadata(9, clockErrorUs, END_MS * 1000),
+                new RunMetadata(9, clockErrorUs, END_MS * 1000, quorumOutages),
                 history,
                 executionLogs,
                 merged,
