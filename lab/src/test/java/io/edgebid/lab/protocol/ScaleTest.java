@@ -55,10 +55,10 @@ class ScaleTest extends AbstractProtocolTest {
         checkPromises();
         double countForScaledBurst = measureMessagesPerRequest(120, 24);
 
-        assertThat(countAt30Sites).isBetween(4.0, 8.0);
+        assertThat(countAt30Sites).isBetween(4.0, 5.5);
         assertThat(countForSameBurst).isBetween(4.0, countAt30Sites);
         // An origin learns which 5 other sites are shedding sooner than which 23, so it gets fewer declines.
-        assertThat(countForScaledBurst).isBetween(4.0, countAt30Sites + 1);
+        assertThat(countForScaledBurst).isBetween(4.0, countAt30Sites * 1.08);
     }
 
     /** The managers' 120 tasks can reach only a near site with 21 slots and a far one with 99. */
