@@ -138,7 +138,7 @@ final class SimulateCommand implements Callable<Integer> {
 
     private void simulateSeed(long randomSeed) throws IOException {
         RandomRun run = runSimulation(trace -> RandomRun.simulateSeed(randomSeed, trace));
-        if (outputDirectory != null) {
+        if (outputDirectory != null && run.record() != null) {
             new RunDirectory(outputDirectory).writeRecord(run.record());
         }
         printRun(run);

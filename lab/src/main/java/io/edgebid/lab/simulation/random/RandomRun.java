@@ -19,9 +19,12 @@ import io.edgebid.lab.simulation.SimulationSettings;
 import io.edgebid.node.replication.SiteLog;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +34,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failures empty if the run passed
  * @param coverageNames those of {@link Coverage#listAllNames} that the run reached
+ * @param record null if the run was aborted by a timeout or an {@link Error}
  */
-public record RandomRun(long seed, List<String> failures, List<String> coverageNames, RunRecord record) {
+public record RandomRun(
+        long seed,
+        List<String> failures,
+        List<String> coverageNames,
+        @Nullable RunRecord record) {
+    /** About 1,000 times the mean duration of a seed. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
     /** {@code trace} receives a {@link MessageTrace}, which does not change the run. */
     public static RandomRun simulateSeed(long seed, @Nullable Consumer<String> trace) {
+        try {
+            return Watchdog.callWithTimeout(() -> runSeed(seed, trace), TIMEOUT);
+        } catch (ExecutionException | TimeoutException e) {
+            return new RandomRun(seed, List.of("aborted: " + formatStackTrace(e)), List.of(), null);
+        }
+    }
+
+    boolean isAborted() {
+        return record == null;
+    }
+
+    private static RandomRun runSeed(long seed, @Nullable Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         int durationMs = drawElement(random, List.of(3000, 8000, 15_000, 30_000));
         Scenario scenario = RandomScenario.generateScenario(random.split(), durationMs);
@@ -62,11 +85,15 @@ public record RandomRun(long seed, List<String> failures, List<String> coverageN
             failures.addAll(ConvergenceCheck.findFailures(city, history));
             return new RandomRun(seed, failures, coverage.listReachedNames(), record);
         } catch (RuntimeException e) {
-            StringWriter stackTrace = new StringWriter();
-            e.printStackTrace(new PrintWriter(stackTrace));
-            failures.add("exception at " + city.getEvents().getNowUs() + " us: " + stackTrace);
+            failures.add("exception at " + city.getEvents().getNowUs() + " us: " + formatStackTrace(e));
             return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(faults.getHistory()));
         }
+    }
+
+    private static String formatStackTrace(Exception exception) {
+        StringWriter stackTrace = new StringWriter();
+        exception.printStackTrace(new PrintWriter(stackTrace));
+        return stackTrace.toString();
     }
 
     private static SimulationSettings drawSettings(RandomGenerator random) {

@@ -34,7 +34,8 @@ public record SeedRange(long first, long last) {
 
     /**
      * Simulates every seed, on all cores, and passes each result to {@code onRun}, one at a time. Returns how many
-     * runs reached each of {@link Coverage#listAllNames}.
+     * runs reached each of {@link Coverage#listAllNames}. No seed starts after an aborted run, whose thread may still
+     * consume a core and memory.
      */
     public Map<String, Long> simulateAll(Consumer<RandomRun> onRun) {
         Map<String, Long> runCounts = new LinkedHashMap<>();
@@ -45,6 +46,9 @@ public record SeedRange(long first, long last) {
                 .forEach(_ -> {
                     for (long seed = nextSeed.getAndIncrement(); seed <= last; seed = nextSeed.getAndIncrement()) {
                         RandomRun run = RandomRun.simulateSeed(seed, null);
+                        if (run.isAborted()) {
+                            nextSeed.set(last + 1);
+                        }
                         synchronized (runCounts) {
                             run.coverageNames().forEach(name -> runCounts.merge(name, 1L, Long::sum));
                             onRun.accept(run);
