@@ -18,6 +18,8 @@ enum FaultKind {
     LINK_CUT(Scope.LINKS),
     CITY_SPLIT(Scope.LINKS),
     LINK_CHANGE(Scope.LINKS),
+    /** A deposed leader resumes, and only its own worker and one other site can hear it or be heard by it. */
+    PAUSE_WITH_NODE_SPLIT(Scope.SITE),
     SITE_POWER_LOSS(Scope.SITE),
     SITE_PAUSE(Scope.SITE);
 

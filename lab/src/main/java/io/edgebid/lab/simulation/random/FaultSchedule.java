@@ -172,6 +172,13 @@ final class FaultSchedule implements SimulationListener {
             case PAUSE_WITH_REPLICATION_CUT -> {
                 network.cutReplication(node, durationNanos);
                 processes.pauseNode(node, SimulatedNode::pause, durationNanos - durationNanos / 10);
+                network.duplicateLastReplicationFrame(node.getId());
+            }
+            case PAUSE_WITH_NODE_SPLIT -> {
+                network.cutNodeWithOtherSite(node, durationNanos);
+                processes.pauseNode(
+                        node, SimulatedNode::pause, Math.min(durationNanos, random.nextLong(Timing.WORKER_LEASE)));
+                network.duplicateLastReplicationFrame(node.getId());
             }
             case ENVELOPE_REPLAY -> network.replayEnvelopes(site, durationNanos);
             case SITE_PAIR_CUT -> network.cutSitePair(site, durationNanos);

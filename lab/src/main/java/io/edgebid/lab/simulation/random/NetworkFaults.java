@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,11 @@ final class NetworkFaults implements SimulationListener {
     /** Each applies one cut that is in force. */
     private final List<Runnable> cuts = new ArrayList<>();
 
-    private final List<NodeId> nodesWithoutReplication = new ArrayList<>();
+    private final List<PartialCut> partialCuts = new ArrayList<>();
+    private final Map<NodeId, Transmission> lastReplicationByReceiver = new HashMap<>();
     private final Map<String, Deque<Transmission>> recentEnvelopesBySite = new HashMap<>();
+
+    private record PartialCut(NodeId node, Predicate<Transmission> isDropped) {}
 
     NetworkFaults(SimulatedCity city, List<CityLink> links, FaultHistory history, RandomGenerator random) {
         this.city = city;
@@ -49,7 +53,9 @@ final class NetworkFaults implements SimulationListener {
 
     @Override
     public void onTransmissionEnded(Transmission transmission, boolean delivered) {
-        if (transmission.frame().hasEnvelope()
+        if (delivered && transmission.frame().hasReplication()) {
+            lastReplicationByReceiver.put(transmission.receiver(), transmission);
+        } else if (transmission.frame().hasEnvelope()
                 && transmission.listSiteMessages().stream().anyMatch(NetworkFaults::isAboutAttempt)) {
             Deque<Transmission> envelopes =
                     getRecentEnvelopes(transmission.receiver().site());
@@ -70,20 +76,35 @@ final class NetworkFaults implements SimulationListener {
         }
     }
 
+    /** A leader that reads a queued acknowledgement after a pause assumes a quorum for one more leader timeout. */
+    void duplicateLastReplicationFrame(NodeId receiver) {
+        Transmission transmission = lastReplicationByReceiver.get(receiver);
+        if (transmission != null) {
+            city.getEvents().schedule(0, () -> city.getNetwork().deliverFrame(transmission));
+        }
+    }
+
     boolean isCutOff(NodeId node) {
-        return nodesWithoutReplication.contains(node)
+        return partialCuts.stream().anyMatch(cut -> cut.node().equals(node))
                 || city.getNetwork().getLinkFaults().isolatedNodes().contains(node);
     }
 
-    /** Drops only the node's replication frames. The history records it as an isolation. */
+    /** Drops only the node's replication frames. */
     void cutReplication(SimulatedNode node, long durationNanos) {
-        nodesWithoutReplication.add(node.getId());
-        city.getNetwork()
-                .setFilter(transmission -> !transmission.frame().hasReplication()
-                        || !(nodesWithoutReplication.contains(transmission.sender())
-                                || nodesWithoutReplication.contains(transmission.receiver())));
-        city.getEvents().schedule(durationNanos, () -> nodesWithoutReplication.remove(node.getId()));
-        addCut(durationNanos, () -> history.recordMachineFault(WorkloadEvent.Isolate::new, node));
+        NodeId id = node.getId();
+        addPartialCut(
+                node,
+                sent -> sent.frame().hasReplication()
+                        && (sent.sender().equals(id) || sent.receiver().equals(id)),
+                durationNanos);
+    }
+
+    /** Leaves the node and one other site connected only to each other. */
+    void cutNodeWithOtherSite(SimulatedNode node, long durationNanos) {
+        String site = drawNeighbor(node.getId().site());
+        Predicate<NodeId> isInside = id -> id.equals(node.getId()) || id.site().equals(site);
+        addPartialCut(node, sent -> isInside.test(sent.sender()) != isInside.test(sent.receiver()), durationNanos);
+        addCut(durationNanos, () -> recordSiteCut(site));
     }
 
     void cutSitePair(String site, long durationNanos) {
@@ -135,10 +156,7 @@ final class NetworkFaults implements SimulationListener {
         city.getEvents().schedule(durationNanos, () -> city.setConditions(reliable));
         if (faulty.losesOrDelaysFrames()) {
             addCut(durationNanos, () -> {
-                for (Site site : city.getDirectory().getSites()) {
-                    history.recordLinkFault(
-                            new WorkloadEvent.Partition(history.getNowMs(), List.of(site.id()), null, false));
-                }
+                city.getDirectory().getSites().forEach(site -> recordSiteCut(site.id()));
                 if (withinSites) {
                     city.listNodes().forEach(node -> history.recordMachineFault(WorkloadEvent.Isolate::new, node));
                 }
@@ -181,6 +199,21 @@ final class NetworkFaults implements SimulationListener {
             changeLinks(partition::applyTo);
             history.recordLinkFault(partition);
         });
+    }
+
+    /** The history records it as an isolation of {@code node}. */
+    private void addPartialCut(SimulatedNode node, Predicate<Transmission> isDropped, long durationNanos) {
+        PartialCut cut = new PartialCut(node.getId(), isDropped);
+        partialCuts.add(cut);
+        city.getNetwork()
+                .setFilter(sent -> partialCuts.stream()
+                        .noneMatch(other -> other.isDropped().test(sent)));
+        city.getEvents().schedule(durationNanos, () -> partialCuts.remove(cut));
+        addCut(durationNanos, () -> history.recordMachineFault(WorkloadEvent.Isolate::new, node));
+    }
+
+    private void recordSiteCut(String site) {
+        history.recordLinkFault(new WorkloadEvent.Partition(history.getNowMs(), List.of(site), null, false));
     }
 
     /** The history can only end all cuts together, so a repair does that and applies the others again. */
