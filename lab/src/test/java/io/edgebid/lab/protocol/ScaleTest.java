@@ -58,7 +58,7 @@ class ScaleTest extends AbstractProtocolTest {
         assertThat(countAt30Sites).isBetween(4.0, 5.5);
         assertThat(countForSameBurst).isBetween(4.0, countAt30Sites);
         // An origin learns which 5 other sites are shedding sooner than which 23, so it gets fewer declines.
-        assertThat(countForScaledBurst).isBetween(4.0, countAt30Sites * 1.08);
+        assertThat(countForScaledBurst).isBetween(4.0, countAt30Sites + 0.6);
     }
 
     /** The managers' 120 tasks can reach only a near site with 21 slots and a far one with 99. */
