@@ -38,6 +38,9 @@ public final class Worker {
     private final Map<LeaseId, SiteLease> siteLeases = new HashMap<>();
     private final List<ExecutionStatus> changes = new ArrayList<>();
     private long leaseExpiryNanos = Timing.NEVER;
+    /** No running execution's lease expires before this time, since a renewal only extends a lease. */
+    private long earliestExpiryNanos = Long.MAX_VALUE;
+
     private long heartbeatNanos = Timing.NEVER;
     private long term;
     private long sequenceNumber;
@@ -183,6 +186,7 @@ public final class Worker {
             }
             execution = new RunningExecution(assignment, executor.start(assignment, nowNanos), siteLease, nowNanos);
             running.put(executionId, execution);
+            trackExpiry(execution);
             listener.onExecutionStarted(assignment, nowNanos);
         }
         changes.add(execution.describeProgress());
@@ -210,8 +214,17 @@ public final class Worker {
     }
 
     private void stopExpired(long nowNanos) {
+        if (nowNanos < earliestExpiryNanos) {
+            return;
+        }
         stopMatching(
                 execution -> !isCovered(execution.siteLease, nowNanos), StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
+        earliestExpiryNanos = Long.MAX_VALUE;
+        running.values().forEach(this::trackExpiry);
+    }
+
+    private void trackExpiry(RunningExecution execution) {
+        earliestExpiryNanos = Math.min(earliestExpiryNanos, getExpiryNanos(execution.siteLease));
     }
 
     private void stopMatching(Predicate<RunningExecution> condition, StopReason reason, long nowNanos) {
@@ -223,7 +236,11 @@ public final class Worker {
     }
 
     private boolean isCovered(@Nullable SiteLease siteLease, long nowNanos) {
-        return hasLease(nowNanos) && (siteLease == null || nowNanos < siteLease.expiryNanos);
+        return nowNanos < getExpiryNanos(siteLease);
+    }
+
+    private long getExpiryNanos(@Nullable SiteLease siteLease) {
+        return siteLease == null ? leaseExpiryNanos : Math.min(leaseExpiryNanos, siteLease.expiryNanos);
     }
 
     private SiteLease getSiteLease(LeaseId id) {

@@ -1,16 +1,14 @@
 package io.edgebid.node.record;
 
-import io.edgebid.api.json.Json;
-import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.NodeId;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /** The run record files of one process lifetime. Each line is one unbuffered write, so it survives SIGKILL. */
 public final class RecordFiles implements RecordSink, Closeable {
@@ -21,6 +19,7 @@ public final class RecordFiles implements RecordSink, Closeable {
     /** Holds {@code SITE.NODE.START_US.jsonl} files of {@link MessageCountLine}. */
     public static final String MESSAGES_DIRECTORY = "messages";
 
+    private final LineFormatter formatter = new LineFormatter();
     private final Path directory;
     private final OutputStream executions;
     private final OutputStream ledgerChanges;
@@ -36,25 +35,21 @@ public final class RecordFiles implements RecordSink, Closeable {
         executions = createFile(directory.resolve(EXECUTIONS_DIRECTORY), site + "." + lifetime);
         ledgerChanges = createFile(directory.resolve(REPLICAS_DIRECTORY, site), lifetime);
         messageCounts = createFile(directory.resolve(MESSAGES_DIRECTORY), site + "." + lifetime);
-        // Jackson builds a serializer on first use, which must not delay a handover.
-        Json.toBytes(new ExecutionLine(0, ExecutionLine.Event.STOP, "", "", "", 0, 0L, ExecutionLine.Reason.SHUTDOWN));
-        Json.toBytes(new LedgerLine(0, 0, CapacityChange.Kind.HOLD, "", "", "", 0, 0, 0, 0));
-        Json.toBytes(new MessageCountLine(0, 0, 0));
     }
 
     @Override
     public void writeExecution(ExecutionLine line) {
-        appendLine(executions, line);
+        appendLine(executions, formatter.formatExecution(line));
     }
 
     @Override
     public void writeLedgerChange(LedgerLine line) {
-        appendLine(ledgerChanges, line);
+        appendLine(ledgerChanges, formatter.formatLedgerChange(line));
     }
 
     @Override
     public void writeMessageCounts(MessageCountLine line) {
-        appendLine(messageCounts, line);
+        appendLine(messageCounts, formatter.formatMessageCounts(line));
     }
 
     @Override
@@ -64,12 +59,9 @@ public final class RecordFiles implements RecordSink, Closeable {
         messageCounts.close();
     }
 
-    private void appendLine(OutputStream file, Record line) {
-        byte[] json = Json.toBytes(line);
-        byte[] terminated = Arrays.copyOf(json, json.length + 1);
-        terminated[json.length] = '\n';
+    private void appendLine(OutputStream file, String line) {
         try {
-            file.write(terminated);
+            file.write(line.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the run record in " + directory + ": " + e.getMessage(), e);
         }
