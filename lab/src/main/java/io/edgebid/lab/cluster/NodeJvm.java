@@ -23,6 +23,8 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
             "-Xss512k",
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1",
+            // The warm-up calls many methods fewer times than the default threshold.
+            "-XX:CompileThresholdScaling=0.1",
             // Otherwise a growing code cache causes full collections, which discard the code that only a burst runs.
             "-XX:-UseCodeCacheFlushing",
             "-XX:SweeperThreshold=100",
@@ -37,6 +39,10 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
             "-Dio.netty.jfr.enabled=false",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
+
+    /** A JVM for another operating system rejects these. */
+    private static final List<String> LINUX_OPTIONS =
+            System.getProperty("os.name").equals("Linux") ? List.of("-XX:+UseTransparentHugePages") : List.of();
 
     public NodeJvm withOptions(String... options) {
         return new NodeJvm(
@@ -56,7 +62,7 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
 
     public List<String> listOptions() {
         String classPath = listClassPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
-        return Stream.of(DEFAULT_OPTIONS, extraOptions, List.of("-cp", classPath))
+        return Stream.of(DEFAULT_OPTIONS, LINUX_OPTIONS, extraOptions, List.of("-cp", classPath))
                 .flatMap(List::stream)
                 .toList();
     }
