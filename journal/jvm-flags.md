@@ -37,7 +37,8 @@ C1 against tiered compilation was not measured again on the whole node. A sustai
   main thread and 0.7 s on the event loop.
 - Building it (nine recording JVMs, then one dump of 55 MiB) took 28 to 33 s. On 32 cores, 360 nodes repay that in about two
   starts and a demo in dozens, so it is built automatically from 100 processes and used whenever it exists.
-- Huge pages and lower compile thresholds gained nothing measurable and are not set. Nor is `-Djdk.tls.namedGroups=x25519`, which
+- Huge pages and lower compile thresholds gained nothing measurable in waits, but save CPU time and were set later
+  ([node-cpu.md](node-cpu.md), which also has the other flags). `-Djdk.tls.namedGroups=x25519` is not set: it
   drops the post-quantum key share for no gain in total CPU ([transport.md](transport.md)).
 
 The memory check assumes 150 MiB per node: the 87 MiB above, plus slack for 359 connections and a larger heap. It is an

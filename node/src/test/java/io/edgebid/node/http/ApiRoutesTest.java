@@ -93,7 +93,7 @@ class ApiRoutesTest {
                         .body())
                 .isEqualTo("""
                 {"results":[{"id":"a","outcome":"refused","round_count":0,"reason":"no_capacity",\
-                "candidates":[{"site":"b","reason":"no_reply","rtt_ms":0.0}]}]}""");
+                "candidates":[{"site":"b","reason":"no_reply"}]}]}""");
         assertThat(server.requests.getFirst().getShedTaskCount()).isEqualTo(10_000);
     }
 
