@@ -138,6 +138,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (context.getNowNanos() >= deadlineNanos
                 || task.getPlacement().getConfirmed()
                 || context.isLocal(host)
+                || peers.getPeer(host).isLossy(context.getNowNanos())
                 || peers.isSilent(peers.getPeer(host))) {
             save(answerPlaced(task.toBuilder(), false));
         } else {

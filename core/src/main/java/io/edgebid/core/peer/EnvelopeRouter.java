@@ -107,6 +107,7 @@ public final class EnvelopeRouter {
         if (peer.getReceiptNanos() != Timing.NEVER) {
             envelope.setEcho(peer.getLatestTime()).setEchoDelayNanos(context.getAge(peer.getReceiptNanos()));
         }
+        envelope.setSequenceNumber(peer.takeSequenceNumber()).setGapSeen(peer.hasRecentGap(context.getNowNanos()));
         sink.send(
                 peer.getId(),
                 chooseNodes(peer),

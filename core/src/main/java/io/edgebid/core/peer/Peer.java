@@ -14,6 +14,8 @@ public final class Peer {
     /** A leader that has been silent this long is replaced even by one with a lower term, as after a loss of data. */
     private static final long LEADER_RETENTION = Timing.fromMillis(5000);
 
+    private static final long GAP_RETENTION = Timing.fromMillis(3000);
+
     private final Site site;
     private final RttEstimator rtt = new RttEstimator();
     private @Nullable LoadEstimate load;
@@ -23,6 +25,10 @@ public final class Peer {
     private long receiptNanos = Timing.NEVER;
     private long unansweredSinceNanos = Timing.NEVER;
     private long probeNanos = Timing.NEVER;
+    private long sentSequenceNumber;
+    private long receivedSequenceNumber;
+    private long gapNanos = Timing.NEVER;
+    private boolean gapReported;
 
     Peer(Site site) {
         this.site = site;
@@ -64,6 +70,19 @@ public final class Peer {
     /** Returns how long the oldest message that needs a reply has had none; 0 if there is no such message. */
     public long getSilenceNanos(long nowNanos) {
         return unansweredSinceNanos == Timing.NEVER ? 0 : nowNanos - unansweredSinceNanos;
+    }
+
+    /** Returns whether an envelope was recently lost or overtaken in either direction. Slowness alone causes neither. */
+    public boolean isLossy(long nowNanos) {
+        return gapReported || hasRecentGap(nowNanos);
+    }
+
+    boolean hasRecentGap(long nowNanos) {
+        return nowNanos - gapNanos < GAP_RETENTION;
+    }
+
+    long takeSequenceNumber() {
+        return ++sentSequenceNumber;
     }
 
     long getBaseReplyTimeout() {
@@ -108,12 +127,21 @@ public final class Peer {
                 ? sent.getNanos() > latestTime.getNanos()
                 : sent.getTerm() > latestTime.getTerm() || nowNanos - receiptNanos > LEADER_RETENTION;
         if (newer) {
+            if (sent.getTerm() == latestTime.getTerm() && envelope.getSequenceNumber() > receivedSequenceNumber + 1) {
+                gapNanos = nowNanos;
+            }
+            receivedSequenceNumber = 0;
+            gapReported = envelope.getGapSeen();
             latestTime = sent;
             receiptNanos = nowNanos;
             setRoute(envelope.getLeader(), envelope.getVotersList());
         }
-        if (envelope.hasReport() && sent.equals(latestTime)) {
-            getLoad().setReport(envelope.getReport(), nowNanos);
+        // The envelopes of one large batch have the same time.
+        if (sent.equals(latestTime)) {
+            receivedSequenceNumber = Math.max(receivedSequenceNumber, envelope.getSequenceNumber());
+            if (envelope.hasReport()) {
+                getLoad().setReport(envelope.getReport(), nowNanos);
+            }
         }
         return newer;
     }

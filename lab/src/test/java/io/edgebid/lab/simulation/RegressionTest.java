@@ -195,4 +195,25 @@ class RegressionTest {
 
         assertThat(city.listRunningSites("camera")).containsExactly("b");
     }
+
+    @Test
+    void requestOnLossyLinkIsAnsweredBeforeLateFailover() {
+        CityFixture city = CityFixture.builder().addSites("a", "b").startCity();
+        city.submitTask("a", createTask("camera"));
+        city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+        var offload = city.startOffload("a", "camera");
+        // Other negotiations keep the winner from appearing silent.
+        for (int index = 0; index < 35; index++) {
+            city.submitTask("a", createTask("other-" + index).setAcceleratorSlots(0));
+            var _ = city.startOffload("a", "other-" + index);
+            city.advanceMillis(45);
+        }
+
+        city.getLeader("a").kill();
+        city.advanceMillis(200);
+
+        assertThat(offload)
+                .isCompletedWithValueMatching(
+                        reply -> reply.getAnswer().getSite().equals("b"));
+    }
 }
