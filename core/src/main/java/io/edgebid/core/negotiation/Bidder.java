@@ -30,7 +30,6 @@ public final class Bidder {
     private static final int UNCAPPED_HOLD_COUNT = 16;
 
     private static final int MAX_OPEN_ANNOUNCEMENT_COUNT = 1024;
-    private static final double TIGHT_LIMIT_MS = 50;
     private static final float MODEL_LOAD_PRICE = 0.1f;
     private static final float SHEDDING_PRICE = 1;
     /** A smaller rise in price is not worth a message. */
@@ -73,10 +72,7 @@ public final class Bidder {
         Reservation existing = reservations.findByAttemptId(origin, key.attemptId());
         if (existing != null) {
             if (ReservationTable.isHold(existing)) {
-                sendBid(
-                        existing.getSpec().getId().isEmpty()
-                                ? context.writeReservation(existing.toBuilder().setSpec(announcement.getSpec()))
-                                : existing);
+                sendBid(existing);
             }
             return;
         }
@@ -171,7 +167,6 @@ public final class Bidder {
         return switch (capacity.admit(Resources.of(spec), workers::isAvailable)) {
             case Admission.Declined(DeclineReason reason) -> reason;
             case Admission.Admitted _ when isAtHoldCap(origin) -> DeclineReason.DECLINE_REASON_HELD;
-            case Admission.Admitted _ when isTrunkReserved(announcement) -> DeclineReason.DECLINE_REASON_HELD;
             case Admission.Admitted(int machine) -> {
                 boolean awarded =
                         announcement.hasReservePrice() && computePrice(spec, machine) <= announcement.getReservePrice();
@@ -184,13 +179,6 @@ public final class Bidder {
                 yield null;
             }
         };
-    }
-
-    /** Only a first round, which has no {@code open_nanos}, is declined, so a task with no other site still fits. */
-    private boolean isTrunkReserved(Announcement announcement) {
-        return announcement.getOpenNanos() == 0
-                && announcement.getSpec().getLatencyLimitMs() > TIGHT_LIMIT_MS
-                && 100 * (1 - capacity.getUtilization()) < NegotiationPolicy.TRUNK_PERCENT;
     }
 
     /** Keeps a paused manager from making this site look full. */

@@ -2,7 +2,6 @@ package io.edgebid.core.negotiation;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
-import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
@@ -44,7 +43,6 @@ public final class Manager {
     private final NegotiationPolicy policy;
     private final Steering steering;
     private final BidderSelector selector;
-    private final AdvanceHolds advanceHolds;
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
     private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
     private long lastStartNanos = Timing.NEVER;
@@ -56,7 +54,6 @@ public final class Manager {
         this.peers = peers;
         this.prober = prober;
         this.policy = policy;
-        this.advanceHolds = new AdvanceHolds(context);
         this.steering = new Steering(policy.steering());
         this.selector = new BidderSelector(context, peers, leases, policy, steering);
     }
@@ -70,38 +67,7 @@ public final class Manager {
     public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
         burst = context.getAge(lastStartNanos) < BURST_GAP;
         lastStartNanos = context.getNowNanos();
-        Negotiation negotiation = new Negotiation(demand, context.getNowNanos(), onResult);
-        changedNegotiations.add(negotiation);
-        advanceHolds.takeHold(negotiation).ifPresent(hold -> bindHold(negotiation, hold));
-        if (burst && NegotiationPolicy.ANNOUNCE_AHEAD) {
-            announceAhead(demand);
-        }
-    }
-
-    /** Negotiates a hold for the next task like this one. A spec without an id marks such a hold. */
-    private void announceAhead(Demand demand) {
-        TaskSpec spec = demand.spec().toBuilder().clearId().build();
-        Demand expected = new Demand(spec, context.getSiteId(), demand.deadlineNanos());
-        changedNegotiations.add(new Negotiation(expected, context.getNowNanos(), result -> {
-            if (result instanceof NegotiationResult.Awarded awarded) {
-                Peer peer = peers.getPeer(awarded.placement().getSite());
-                advanceHolds.addHold(new AdvanceHolds.Hold(peer, Resources.of(spec), awarded.placement()));
-            }
-        }));
-    }
-
-    /** Repeats the hold's announcement with the real task. The reply is the durable award and the latency sample. */
-    private void bindHold(Negotiation negotiation, AdvanceHolds.Hold hold) {
-        Announcement announcement = Announcement.newBuilder()
-                .setAttemptId(hold.placement().getAttemptId())
-                .setSpec(negotiation.demand.spec())
-                .setRunning(negotiation.isRunning())
-                .build();
-        Offer offer = new Offer(negotiation, hold.peer(), announcement, context.getNowNanos());
-        negotiation.roundCount++;
-        negotiation.offers.put(hold.peer(), offer);
-        openOffersByAttemptId.put(announcement.getAttemptId(), offer);
-        sendRequest(offer);
+        changedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
     }
 
     public void handleBid(String site, Bid bid) {

@@ -18,18 +18,6 @@ public record NegotiationPolicy(
         boolean bidRevision) {
     public static final NegotiationPolicy DEFAULT = new NegotiationPolicy(Addressing.SPLIT, 1, 2, 1.1, 8, true);
 
-    /**
-     * Experiment: takes holds ahead of demand in a burst. It gains up to 14 ms of p99 with ample capacity, and is off
-     * because it adds 50% or more messages and fails under overload (journal/negotiation-policy.md).
-     */
-    static final boolean ANNOUNCE_AHEAD = Boolean.getBoolean("edgebid.announceAhead");
-
-    /**
-     * Experiment: the percentage of a site's capacity that is kept for tight limits. It is 0 because 5 gained at most
-     * 0.1 points of placed share, under overload, and cost up to 28 ms of p99 (journal/negotiation-policy.md).
-     */
-    static final int TRUNK_PERCENT = Integer.getInteger("edgebid.trunkPercent", 0);
-
     /** Who receives an announcement. */
     public enum Addressing {
         /** A few sites, drawn in proportion to their estimated room. */
