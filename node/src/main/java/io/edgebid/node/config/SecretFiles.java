@@ -3,6 +3,8 @@ package io.edgebid.node.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads and writes tokens and private keys, in files that only their owner can access. */
@@ -11,11 +13,13 @@ public final class SecretFiles {
 
     private SecretFiles() {}
 
-    /** Replaces {@code file}, which is private from the moment it exists. */
+    /** Replaces {@code file} with one that is always private. A power loss leaves the old or the new content. */
     public static void writeSecret(Path file, String secret) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, secret);
+        Path newFile = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(newFile);
+        Files.createFile(newFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(newFile, secret, StandardOpenOption.DSYNC);
+        Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Returns the content of {@code file} without a byte order mark or surrounding white space. */
