@@ -40,8 +40,8 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
 
     public DriverRun replayScenario(Cluster cluster) {
         ClusterManifest manifest = ClusterManifest.read(cluster.getDirectory().root());
-        DriverRun run = LoadDriver.replayScenario(scenario, manifest, cluster, progress);
-        run.write(output);
+        DriverRun run =
+                LoadDriver.replayScenario(scenario, manifest, cluster, progress, result -> result.write(output));
         cluster.checkNodesAlive();
         return run;
     }
@@ -66,11 +66,16 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
         try (RemoteCluster cluster = new RemoteCluster(manifest)) {
             List<HostClock> clocks =
                     cluster.listHosts().stream().map(cluster::measureClock).toList();
-            DriverRun run = LoadDriver.replayScenario(scenario, manifest, cluster, progress);
+            DriverRun run = LoadDriver.replayScenario(
+                    scenario,
+                    manifest,
+                    cluster,
+                    progress,
+                    result -> result.withHosts(clocks).write(output));
             run.withHosts(clocks.stream()
                             .map(clock -> includeDrift(clock, cluster))
                             .toList())
-                    .write(output);
+                    .writeSummary(output);
         }
     }
 

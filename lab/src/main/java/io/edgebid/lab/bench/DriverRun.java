@@ -38,6 +38,10 @@ public record DriverRun(City city, List<HistoryLine> history, Summary summary) {
     void write(Path directory) {
         JsonFiles.write(directory.resolve(Scenario.CITY_FILE), city);
         JsonFiles.writeLines(directory.resolve(HISTORY_FILE), history);
+        writeSummary(directory);
+    }
+
+    void writeSummary(Path directory) {
         JsonFiles.write(directory.resolve(SUMMARY_FILE), summary);
     }
 

@@ -13,16 +13,23 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fault that the operator applied to whole hosts. It took effect between {@code scheduledUs} and {@code appliedUs} on
+ * A fault that the operator applied to hosts. It took effect between {@code scheduledUs} and {@code appliedUs} on
  * the driver's clock.
  *
  * @param hosts for a partition, the hosts that are cut off from the rest; null for a heal
+ * @param nodes those nodes of {@code hosts} that it hit, each as SITE.INDEX; null for all
  */
 record HostFault(
-        Op op, @Nullable List<String> hosts, long scheduledUs, long appliedUs, WorkloadEvent.@Nullable DiskState disk) {
+        Op op,
+        @Nullable List<String> hosts,
+        @Nullable List<String> nodes,
+        long scheduledUs,
+        long appliedUs,
+        WorkloadEvent.@Nullable DiskState disk) {
     enum Op {
         KILL,
         PAUSE,
@@ -35,6 +42,9 @@ record HostFault(
     HostFault {
         if ((op == Op.HEAL) != (hosts == null || hosts.isEmpty())) {
             throw new IllegalArgumentException("hosts is required for every op but heal, which takes none");
+        }
+        if (nodes != null && (op == Op.HEAL || nodes.isEmpty())) {
+            throw new IllegalArgumentException("nodes must not be empty, and heal takes none");
         }
         if (appliedUs < scheduledUs) {
             throw new IllegalArgumentException("applied_us must be at least " + scheduledUs + ", got " + appliedUs);
@@ -77,15 +87,24 @@ record HostFault(
     }
 
     private Set<NodeId> findNodes(List<HostClock> knownHosts) {
-        Set<NodeId> nodes = new HashSet<>();
+        Set<NodeId> hostNodes = new HashSet<>();
         for (String name : Objects.requireNonNull(hosts)) {
-            nodes.addAll(knownHosts.stream()
+            hostNodes.addAll(knownHosts.stream()
                     .filter(known -> known.host().equals(name))
                     .findFirst()
                     .orElseThrow(() -> new IllegalArgumentException("unknown host " + name))
                     .nodes());
         }
-        return nodes;
+        return nodes == null
+                ? hostNodes
+                : nodes.stream().map(name -> findNode(hostNodes, name)).collect(Collectors.toSet());
+    }
+
+    private NodeId findNode(Set<NodeId> hostNodes, String name) {
+        return hostNodes.stream()
+                .filter(node -> name.equals(node.site() + "." + node.index()))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("node " + name + " is not on the hosts " + hosts));
     }
 
     private HistoryLine createLinkLine(WorkloadEvent.Fault fault) {

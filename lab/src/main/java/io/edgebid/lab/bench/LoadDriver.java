@@ -11,6 +11,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.FaultControl;
+import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.replay.ReplayTarget;
 import io.edgebid.lab.replay.ScenarioReplay;
 import io.edgebid.lab.replay.SiteReply;
@@ -56,7 +57,7 @@ final class LoadDriver implements ReplayTarget {
     private final Map<NodeId, SiteClient> nodeClients;
     private final Set<NodeId> stoppedNodes = new HashSet<>();
     private final List<Long> sendLagsUs = new ArrayList<>();
-    private final CompletableFuture<DriverRun> result = new CompletableFuture<>();
+    private final CompletableFuture<List<HistoryLine>> result = new CompletableFuture<>();
     private long initialGcTimeMs;
 
     private LoadDriver(
@@ -75,15 +76,22 @@ final class LoadDriver implements ReplayTarget {
         }
     }
 
-    /** Replays {@code scenario} on the ready cluster that {@code manifest} describes. */
+    /**
+     * Replays {@code scenario} on the ready cluster that {@code manifest} describes.
+     *
+     * @param runWriter receives the run, or the part before the failure if the replay throws
+     */
     static DriverRun replayScenario(
-            Scenario scenario, ClusterManifest manifest, FaultControl faultControl, Consumer<String> progress) {
+            Scenario scenario,
+            ClusterManifest manifest,
+            FaultControl faultControl,
+            Consumer<String> progress,
+            Consumer<DriverRun> runWriter) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_TRANSPORT_THREAD_COUNT);
         try (ClientTransport transport = new ClientTransport(threadCount)) {
             LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, transport);
             try {
-                driver.scheduleAt(driver.getTimeUs(), driver::startReplay);
-                return driver.result.join();
+                return driver.runReplay(runWriter);
             } finally {
                 driver.replayExecutor.shutdownNow();
                 driver.faultExecutor.shutdownNow();
@@ -91,14 +99,23 @@ final class LoadDriver implements ReplayTarget {
         }
     }
 
-    private void startReplay() {
+    private DriverRun runReplay(Consumer<DriverRun> runWriter) {
         progress.accept("preloading " + scenario.preload().size() + " tasks");
         int processesPerSite = manifest.countProcessesPerSite();
-        new ScenarioReplay(scenario, scenario.city().toDirectory(processesPerSite), this).start(history -> {
-            var summary = new DriverRun.Summary(processesPerSite, getTimeUs(), measureOverhead(), List.of());
-            progress.accept(summary.overhead().formatSummary());
-            result.complete(new DriverRun(scenario.city(), history, summary));
-        });
+        ScenarioReplay replay = new ScenarioReplay(scenario, scenario.city().toDirectory(processesPerSite), this);
+        scheduleAt(getTimeUs(), () -> replay.start(result::complete));
+        DriverRun run = result.exceptionallyAsync(_ -> replay.listHistory(), replayExecutor)
+                .thenApplyAsync(history -> createRun(history, processesPerSite), replayExecutor)
+                .join();
+        runWriter.accept(run);
+        var _ = result.join();
+        progress.accept(run.summary().overhead().formatSummary());
+        return run;
+    }
+
+    private DriverRun createRun(List<HistoryLine> history, int processesPerSite) {
+        var summary = new DriverRun.Summary(processesPerSite, getTimeUs(), measureOverhead(), List.of());
+        return new DriverRun(scenario.city(), history, summary);
     }
 
     @Override

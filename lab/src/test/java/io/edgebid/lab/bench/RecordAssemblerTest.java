@@ -2,6 +2,7 @@ package io.edgebid.lab.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.core.model.NodeId;
 import io.edgebid.lab.record.HistoryLine;
@@ -98,6 +99,22 @@ class RecordAssemblerTest {
                         new WorkloadEvent.Kill(2000.0, "b.1", new MachineSelector.Index(0)));
         assertThat(record.history().getLast().appliedFault())
                 .isEqualTo(new HistoryLine.AppliedFault(3_000_500L, List.of(0), true));
+    }
+
+    @Test
+    void restrictsHostFaultToListedNodes() throws IOException {
+        String fault = """
+                {"op": "pause", "hosts": ["x"], "nodes": ["%s"], "scheduled_us": 3000000, "applied_us": 3000500}
+                """;
+        Path faultsFile = Files.writeString(directory.resolve("faults.jsonl"), fault.formatted("b.1.2"));
+        assertThat(RecordAssembler.assembleRecord(RUN, recordDirectories, faultsFile, output)
+                        .history())
+                .extracting(HistoryLine::event)
+                .containsExactly(new WorkloadEvent.Pause(2000.0, "b.1", new MachineSelector.Index(2)));
+
+        Files.writeString(faultsFile, fault.formatted("a.0"));
+        assertThatThrownBy(() -> RecordAssembler.assembleRecord(RUN, recordDirectories, faultsFile, output))
+                .hasMessageContaining("node a.0 is not on the hosts [x]");
     }
 
     @Test
