@@ -35,7 +35,7 @@ import java.util.Set;
  * worker's lease is over. So a reservation never has two executions, and its capacity is never freed under one.
  */
 public final class ExecutionSupervisor {
-    private static final long RESEND_INTERVAL = Timing.fromMillis(150);
+    private static final long RESEND_INTERVAL = Timing.fromMillis(200);
     /** An execution with less of its site lease left would only stop again. */
     private static final long MIN_SITE_LEASE = Timing.fromMillis(500);
 

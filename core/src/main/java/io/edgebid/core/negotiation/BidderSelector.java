@@ -9,7 +9,9 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Chooses who gets a round's announcement. Drawing at random by estimated room is the defense against herding. */
@@ -18,6 +20,10 @@ final class BidderSelector {
     /** Sites that are probably full take no holds, so a round may ask more of them. */
     private static final int MAX_UNLIKELY_BIDDER_COUNT = 32;
 
+    /** Within a batch, a site that already gets an announcement is this much more likely to get the next few. */
+    private static final double BATCH_AFFINITY = 400;
+
+    private static final int MAX_AFFINITY_TASK_COUNT = 8;
     private static final double LIKELY_ROOM = 0.75;
     /**
      * A report that a site is full or shedding is believed for this long per site within the limit. That bounds the rate
@@ -49,6 +55,7 @@ final class BidderSelector {
     private final SiteLeaseGrantor leases;
     private final NegotiationPolicy policy;
     private final Steering steering;
+    private final Map<Peer, Integer> batchTaskCounts = new HashMap<>();
 
     BidderSelector(
             LeaderContext context,
@@ -61,6 +68,10 @@ final class BidderSelector {
         this.leases = leases;
         this.policy = policy;
         this.steering = steering;
+    }
+
+    void startBatch() {
+        batchTaskCounts.clear();
     }
 
     Selection selectBidders(Negotiation negotiation, boolean burst) {
@@ -80,6 +91,7 @@ final class BidderSelector {
                     likely.add(new Weighted(
                             peer,
                             room
+                                    * getAffinity(peer, room)
                                     * steering.getWeight(
                                             negotiation.limitNanos,
                                             peer.getRtt().getUpperBoundNanos())));
@@ -112,6 +124,12 @@ final class BidderSelector {
 
     boolean isUnreachable(Peer peer) {
         return peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId());
+    }
+
+    private double getAffinity(Peer peer, double room) {
+        int taskCount = batchTaskCounts.getOrDefault(peer, 0);
+        // Other origins are drawing on the same room.
+        return taskCount > 0 && taskCount < Math.min(MAX_AFFINITY_TASK_COUNT, room / 4) ? BATCH_AFFINITY : 1;
     }
 
     private List<Peer> listAddressees(Negotiation negotiation) {
@@ -163,6 +181,7 @@ final class BidderSelector {
                 index++;
             }
             drawn.add(pool.remove(index).peer());
+            batchTaskCounts.merge(drawn.getLast(), 1, Integer::sum);
         }
         return drawn;
     }

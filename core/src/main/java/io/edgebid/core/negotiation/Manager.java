@@ -1,6 +1,7 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Pacer;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
@@ -33,6 +34,9 @@ public final class Manager {
     /** How long the first bid waits for a cheaper one. */
     private static final long BID_COLLECTION_TIME = Timing.fromMillis(10);
 
+    /** Requests that arrive faster than this are announced in batches, which share envelopes and commits. */
+    private static final long ANNOUNCEMENT_INTERVAL = Timing.fromMillis(25);
+
     private static final long POLL_INTERVAL = Timing.fromMillis(20);
     private static final Comparator<Negotiation> URGENCY_ORDER =
             Comparator.comparing(negotiation -> negotiation.demand.spec(), Demand.URGENCY_ORDER);
@@ -45,6 +49,8 @@ public final class Manager {
     private final BidderSelector selector;
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
     private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
+    private final Pacer announcementPacer = new Pacer(ANNOUNCEMENT_INTERVAL);
+    private final List<Negotiation> unannouncedNegotiations = new ArrayList<>();
     private long lastStartNanos = Timing.NEVER;
     private boolean burst;
 
@@ -67,7 +73,11 @@ public final class Manager {
     public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
         burst = context.getAge(lastStartNanos) < BURST_GAP;
         lastStartNanos = context.getNowNanos();
-        changedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
+        if (unannouncedNegotiations.isEmpty() && announcementPacer.getNextNanos() > context.getNowNanos()) {
+            // Only ends a batch at that time.
+            context.scheduleAt(announcementPacer.getNextNanos(), () -> {});
+        }
+        unannouncedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
     }
 
     public void handleBid(String site, Bid bid) {
@@ -120,12 +130,21 @@ public final class Manager {
 
     /** Takes the next step of each negotiation that has changed, the most urgent first. */
     public void advanceNegotiations(Runnable afterEach) {
+        if (!unannouncedNegotiations.isEmpty() && announcementPacer.getNextNanos() <= context.getNowNanos()) {
+            // A large batch shows a dense burst, in which waiting longer fills the next one further.
+            for (int count = 0; count < Math.min(Math.ceilDiv(unannouncedNegotiations.size(), 4), 2); count++) {
+                announcementPacer.recordAction(context.getNowNanos());
+            }
+            changedNegotiations.addAll(unannouncedNegotiations);
+            unannouncedNegotiations.clear();
+        }
         if (changedNegotiations.isEmpty()) {
             return;
         }
         List<Negotiation> negotiations = new ArrayList<>(changedNegotiations);
         changedNegotiations.clear();
         negotiations.sort(URGENCY_ORDER);
+        selector.startBatch();
         for (Negotiation negotiation : negotiations) {
             if (!negotiation.closed) {
                 advance(negotiation);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Another site, as this site's leader knows it. Nothing here is durable. */
 public final class Peer {
     /** Allows for two commits and a busy process at the peer. */
-    private static final long REPLY_SLACK = Timing.fromMillis(120);
+    private static final long REPLY_SLACK = Timing.fromMillis(200);
     /** A leader that has been silent this long is replaced even by one with a lower term, as after a loss of data. */
     private static final long LEADER_RETENTION = Timing.fromMillis(5000);
 

@@ -2,8 +2,10 @@ package io.edgebid.node.runtime;
 
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.leader.Pacer;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.SiteEnvelope;
@@ -19,6 +21,8 @@ import java.util.function.Consumer;
 final class LeaderRuntime {
     /** While this many outputs are committing, further decisions accumulate into the next one: group commit. */
     private static final int MAX_COMMITTING_COUNT = 2;
+
+    private static final long COMMIT_INTERVAL = Timing.fromMillis(12);
 
     private static final class PendingOutput {
         final Output output;
@@ -37,7 +41,7 @@ final class LeaderRuntime {
     private final NodeObserver observer;
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
-    private final CommitPacer pacer = new CommitPacer();
+    private final Pacer pacer = new Pacer(COMMIT_INTERVAL);
     private int inFlightCount;
     private long wakeNanos = Long.MAX_VALUE;
     private boolean flushRequested;
@@ -112,7 +116,7 @@ final class LeaderRuntime {
             waitingLogCalls.add(() -> log.append(entry.toByteString(), onComplete));
         }
         if (!output.getEntries().isEmpty()) {
-            pacer.recordCommit(loop.nanoTime());
+            pacer.recordAction(loop.nanoTime());
         } else if (output.isLeadershipRequired()) {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.confirmLeadership(onComplete));
