@@ -46,6 +46,10 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
             List<Execution> executions = task.executions();
             for (int index = 0; submit != null && index < executions.size(); index++) {
                 Execution execution = executions.get(index);
+                // Hosts shut down one after another, so a task may restart and stop again after the run.
+                if (execution.startUs() > run.getEndUs()) {
+                    break;
+                }
                 long restartUs = index + 1 < executions.size()
                         ? executions.get(index + 1).startUs()
                         : Interval.NEVER;

@@ -127,6 +127,14 @@ class ReporterTest {
     }
 
     @Test
+    void ignoresExecutionsThatStartDuringShutdown() {
+        record.addPreload("a", 0, END_MS + 1000, null)
+                .addRun("a", ORIGIN, 1, END_MS + 4000, END_MS + 5000, Reason.LEASE_EXPIRED);
+        assertThat(Reporter.createReport(record.build()).recovery().stoppedWithoutFaultCount())
+                .isZero();
+    }
+
+    @Test
     void separatesHostSiteLossWhileTheOriginIsDown() {
         record.addSubmit(0, "a", createPlaced(0, HOST, true))
                 .addRun("a", HOST, 0, 0, 4500, Reason.LEASE_EXPIRED)
