@@ -15,15 +15,23 @@ hits one. Two thirds of the faults wait for a kind of send or disk operation ins
 crash points was hit at least 23 times. The rarest situations were witness replacement (262 runs), a task returned to
 its origin (688), revocation (1,810) and suspension across a failover (2,213).
 
-**One checker.** We planned invariants after every event. The record has every ledger change and execution event, so
-checking it afterwards sees the same states, and no promise is written twice.
+**One checker.** We planned invariants after every event. Checking the record afterwards is equivalent for the safety
+rules, and no promise is written twice:
+
+- Every start, step, stop and applied capacity change is recorded when it happens, on one exact clock. Nothing is sampled
+  or buffered, so a crash loses no line of work that was done.
+- A violation in a prefix of the record is one in the whole record. The ledger is replayed a line at a time, and later
+  lines only lengthen an execution; they never shorten it or lengthen a reservation that has ended.
+- A run that throws or hangs fails without a check.
+
+Neither form would see state that never has an effect, such as a follower's wrong copy of a task record.
 
 **Quorum outages are observed, not inferred.** Inferring them from `was_voter` gave 14 deadline alarms in 6,000 seeds,
 all in runs where several machines of a site could fail. The simulator now reports them, and reports none when one
 machine per site fails.
 
 **Seeded bugs showed four missing faults:** replay of old envelopes, a cut of two sites together, and loss of one node's
-replication frames, with and without a pause. Removing a single leadership check still survives 2,000 seeds.
+replication frames, with and without a pause. See [seeded bugs](seeded-bugs.md).
 
 ## Bugs found
 
@@ -53,17 +61,35 @@ the second case a failover in the last 0.4 s gives `unknown`.
 - It did not allow for a revocation's silence to begin with a failover, or for a leader that appends entries until it
   notices that its quorum is gone.
 
-## Open
+## The rarest failures
 
-At commit 4fcf5ea, at least 65,000 of seeds 1 to 70,000 passed before a time limit ended that run, with no failure.
-Three of seeds 70,001 to 100,000 failed:
+| Bug | Seeds | Fix |
+|---|---|---|
+| The founder of a recovered group applied entries that only its disk had, and then lost that disk | 71541 and 90371 at 4fcf5ea | The first snapshot carries them unapplied, and the group's first commit applies them |
+| Two slow samples kept a 13.8 ms link over a pending task's 15 ms limit; the window takes 32 s to turn over | 72195 at 4fcf5ea | Probe such a link five times a second |
+| A confirm or status was lost, other traffic kept the winner from appearing silent, and the origin's leader paused at 1.75 s | 6296 and 9161, of about 45,000 near 495a82b | Envelopes are numbered, and a gap in either direction is evidence of a fault |
 
-- 71541 and 90371: the founder of a recovered group applies its whole log, and reports entries that only its own disk
-  has as ledger changes. If it then loses that disk, the record has a change that never committed. No message depended on
-  it. Deferring the reports would instead lose them whenever the founder dies after sending its snapshot, so the fix is
-  to replicate that tail as entries.
-- 72195: two slow samples put a 13.8 ms link's upper bound over a pending task's limit of 15 ms, and the task was still
-  pending 10 s after the last repair. Probing faster for a pending task would shorten that.
+Each has a test that fails without its fix. Options that were rejected on paper:
+
+- Replicating the founder's tail as ordinary entries. A voter with the snapshot alone would have a "newer" log that lacks
+  committed entries, and would overwrite its old one.
+- Probing every link whose upper bound is over a pending limit. Each new window has a small chance to underestimate the
+  mean, so only links whose median is within the limit are probed faster.
+- Always answering `started: false` at 1.4 s. That closes the window for a late failover, but gives that answer under
+  mere overload, which is far more common than a link fault and a failover together.
+
+**Still open:** the last fix narrows that window without closing it. If a winner is only slow, and the origin's leader
+fails when the request is about 1.5 to 1.8 s old, the answer is `unknown`.
+
+## Where the checker excused too much
+
+A later review narrowed three excuses, each with a test that the earlier checker fails:
+
+- An observed quorum outage came from each node's own view of whether it votes. A voter that never rejoined would have
+  turned any later fault into an excuse. The history must now explain the outage. One that has begun can still last as
+  long as any node of the site is down, because a recovery may need that node.
+- Any machine's fault at the host counted as a failover before a revocation. Only a voter's does now.
+- Any task that was not running counted as being placed when a quorum was lost, even one refused long before.
 
 ## Speed
 
