@@ -60,6 +60,8 @@ the second case a failover in the last 0.4 s gives `unknown`.
 - It excused a rerun only within 3 s, although a completion that dies with its worker is lost for good.
 - It did not allow for a revocation's silence to begin with a failover, or for a leader that appends entries until it
   notices that its quorum is gone.
+- It required a pending task with a 15 ms limit to use a link of exactly 15 ms (seed 18487). A fast clock measures that
+  as 15.15 ms, as a slow clock does a 15.3 ms link that the checker forbids. `task_lost` now leaves out that 2%.
 
 ## The rarest failures
 

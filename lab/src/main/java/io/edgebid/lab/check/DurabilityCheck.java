@@ -18,6 +18,9 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** Capacity that became free later than this before the end may not have been negotiated yet. */
     private static final long MAX_RETRY_US = 3_000_000;
 
+    /** With clocks that are up to 1% off, a round trip above this share of a limit can measure the same as one over it. */
+    private static final double VERIFIABLE_LIMIT_SHARE = 0.99 / 1.01;
+
     void checkRun() {
         run.getRecord().ledgers().forEach(this::checkLogOrder);
         for (TaskTimeline task : run.getTasks()) {
@@ -105,7 +108,11 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                 .map(Reservation::site)
                 .findFirst()
                 .or(() -> Optional.ofNullable(task.findSubmit())
-                        .flatMap(submit -> spareCapacity.findSiteWithRoom(submit, retryInterval, _ -> true)))
+                        .flatMap(submit -> spareCapacity.findSiteWithRoom(
+                                submit,
+                                retryInterval,
+                                site -> run.getRoundTrips().getMeanMs(submit.site(), site, endUs)
+                                        <= submit.latencyLimitMs() * VERIFIABLE_LIMIT_SHARE)))
                 .ifPresent(site -> violations.accept(Rule.TASK_LOST.createViolation(
                         endUs,
                         site,

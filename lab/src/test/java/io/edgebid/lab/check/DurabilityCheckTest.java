@@ -5,6 +5,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
@@ -97,6 +98,17 @@ class DurabilityCheckTest extends CheckerFixture {
         record.addPreload("a", 0, 1000, Reason.COMPLETED);
         assertNoViolation();
         record.addPreload("b", 0, 1000, Reason.CANCELLED);
+        assertBrokenRules(Rule.TASK_LOST);
+    }
+
+    @Test
+    void requiresPlacementOnlyOverLinkThatClocksCanVerify() {
+        record.addPreload("a", 0, 1000, Reason.LEASE_EXPIRED).addFault(new SetLink(500.0, ORIGIN, HOST, 49.1, 0.0));
+        for (int index = 0; index < 5; index++) {
+            record.addRun("other-" + index, ORIGIN, index % 3, 2000, END_MS, null);
+        }
+        assertNoViolation();
+        record.addFault(new SetLink(600.0, ORIGIN, HOST, 49.0, 0.0));
         assertBrokenRules(Rule.TASK_LOST);
     }
 }
