@@ -134,7 +134,8 @@ class HoldTest extends AbstractProtocolTest {
     private FrameCapture holdHostCapacity(int taskCount, int expectedHoldCount) {
         FrameCapture bids = city.interceptFrames(hasMessage(SiteMessage::hasBid).and(isTo(ORIGIN)));
         startSubmissions(ORIGIN, "held", taskCount);
-        city.advanceMillis(20);
+        // The last batch is announced 25 ms after the first.
+        city.advanceMillis(25 + 20);
         assertThat(city.listHolds(HOST)).hasSize(expectedHoldCount);
         return bids;
     }
