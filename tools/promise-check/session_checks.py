@@ -12,7 +12,7 @@ from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executi
 ANSWER_KEYS = {"placed": {"started", "site", "machine", "fencing_token", "rtt_ms", "round_count"},
                "refused": {"reason", "candidates"}, "unknown": set()}
 REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "no_forwarding_uplink", "task_ended",
-                   "task_busy", "overloaded"}
+                   "task_busy", "overloaded", "site_unreachable"}
 ENDED_STATES = ("completed", "cancelled")
 # A fault can cause a move for this long after it ends: leases run out, and pending tasks wait for capacity.
 FAULT_EFFECT_US = 8 * SECOND_US
@@ -150,6 +150,10 @@ class SessionChecker:
         index = next((index for index, run in enumerate(runs) if (run.site, run.machine, run.fencing_token) == placement
                       and decision["sent_us"] <= run.start_us <= decision["answered_us"]), None)
         self.require(index is not None, "P3.placed_without_start", decision, runs, faults)
+        # A delayed answer can name a restart of the execution that this request moved.
+        while (index and runs[index - 1].site == answer["site"] and runs[index - 1].start_us >= decision["sent_us"]
+               and runs[index - 1].stop_reason in (None, "lease_expired")):
+            index -= 1
         if index and decision["op"] != "submit":
             self.require(runs[index - 1].site != answer["site"], "P4.offload_to_same_site", decision, runs, faults)
 
