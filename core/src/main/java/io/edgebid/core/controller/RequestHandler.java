@@ -98,7 +98,9 @@ final class RequestHandler {
         // After a failover a younger copy may have opened the request, and this one's deadline is earlier.
         context.scheduleAt(
                 firstSentNanos + Timing.SUSPENSION_DEADLINE, () -> components.moves.refuseOverdue(taskId, open));
-        long deadlineNanos = firstSentNanos + Timing.START_DEADLINE;
+        // A failover during the handover is itself evidence of a fault.
+        long deadlineNanos =
+                firstSentNanos + (requests.isInherited(open) ? Timing.FAULTY_START_DEADLINE : Timing.START_DEADLINE);
         context.scheduleAt(
                 Math.clamp(
                         context.getNowNanos() + MIN_START_TIMEOUT,

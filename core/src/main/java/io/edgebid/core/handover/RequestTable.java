@@ -21,7 +21,7 @@ public final class RequestTable {
     /** A call at a node's gateway. */
     public record Caller(int node, long callId) {}
 
-    private record Entry(long fingerprint, Set<Caller> callers) {}
+    private record Entry(long fingerprint, boolean inherited, Set<Caller> callers) {}
 
     private final LeaderContext context;
     private final OutcomeTable outcomes;
@@ -68,6 +68,12 @@ public final class RequestTable {
         return entry != null && entry.fingerprint() == request.getFingerprint();
     }
 
+    /** Returns whether the request is open and an earlier leader placed its task. */
+    public boolean isInherited(OpenRequest request) {
+        Entry entry = openByKey.get(request.getIdempotencyKey());
+        return entry != null && entry.inherited();
+    }
+
     /** Stores the reply and sends it, unless the request has been answered already. */
     public void answer(OpenRequest request, ClientReply reply) {
         Entry entry = openByKey.remove(request.getIdempotencyKey());
@@ -88,12 +94,12 @@ public final class RequestTable {
 
     /** Takes over a request that an earlier leader placed but did not answer. */
     void reopen(OpenRequest request) {
-        getEntry(request);
+        openByKey.put(request.getIdempotencyKey(), new Entry(request.getFingerprint(), true, new LinkedHashSet<>()));
     }
 
     private Entry getEntry(OpenRequest request) {
         return openByKey.computeIfAbsent(
-                request.getIdempotencyKey(), _ -> new Entry(request.getFingerprint(), new LinkedHashSet<>()));
+                request.getIdempotencyKey(), _ -> new Entry(request.getFingerprint(), false, new LinkedHashSet<>()));
     }
 
     private void store(OpenRequest request, ClientReply reply) {

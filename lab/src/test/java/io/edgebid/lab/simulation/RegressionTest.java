@@ -216,4 +216,21 @@ class RegressionTest {
                 .isCompletedWithValueMatching(
                         reply -> reply.getAnswer().getSite().equals("b"));
     }
+
+    @Test
+    void newLeaderAnswersOverduePlacementAtOnce() {
+        CityFixture city = CityFixture.builder().addSites("a", "b").startCity();
+        city.submitTask("a", createTask("camera"));
+        FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+        var offload = city.startOffload("a", "camera");
+        confirms.awaitFrame();
+        city.partitionSites("b");
+        city.advanceMillis(1250);
+
+        city.getLeader("a").kill();
+        city.runUntil(() -> city.getSimulation().findLeader("a").isPresent(), 500);
+        city.runUntil(offload::isDone, 50);
+
+        assertThat(city.awaitAnswer(offload).getSite()).isEqualTo("b");
+    }
 }
