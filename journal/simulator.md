@@ -62,6 +62,7 @@ the second case a failover in the last 0.4 s gives `unknown`.
   notices that its quorum is gone.
 - It required a pending task with a 15 ms limit to use a link of exactly 15 ms (seed 18487). A fast clock measures that
   as 15.15 ms, as a slow clock does a 15.3 ms link that the checker forbids. `task_lost` now leaves out that 2%.
+- It did not know that a shed answered `unknown` may have placed a hold just before a quorum was lost (seed 78154).
 
 ## The rarest failures
 
@@ -70,6 +71,7 @@ the second case a failover in the last 0.4 s gives `unknown`.
 | The founder of a recovered group applied entries that only its disk had, and then lost that disk | 71541 and 90371 at 4fcf5ea | The first snapshot carries them unapplied, and the group's first commit applies them |
 | Two slow samples kept a 13.8 ms link over a pending task's 15 ms limit; the window takes 32 s to turn over | 72195 at 4fcf5ea | Probe such a link five times a second |
 | A confirm or status was lost, other traffic kept the winner from appearing silent, and the origin's leader paused at 1.75 s | 6296 and 9161, of about 45,000 near 495a82b | Envelopes are numbered, and a gap in either direction is evidence of a fault |
+| A leader elected at 1.57 s gave an inherited placement 200 ms to start, and failed itself meanwhile | 74138, of 100,000 | An inherited placement is answered from 1.4 s on |
 
 Each has a test that fails without its fix. Options that were rejected on paper:
 

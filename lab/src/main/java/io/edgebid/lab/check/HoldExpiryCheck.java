@@ -2,6 +2,9 @@ package io.edgebid.lab.check;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.scenario.WorkloadEvent.Shed;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import java.util.Objects;
@@ -62,11 +65,28 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                 .filter(execution -> execution.endUs() + Execution.MAX_STEP_INTERVAL_US >= outage.scheduledUs()
                         && execution.stopUs() >= outage.appliedUs())
                 .isPresent();
-        return task.requests().stream()
-                .anyMatch(request -> request.scheduledUs() <= beforeOutage.endUs()
-                        && ((!wasRunning && !request.answer().isRefused())
-                                || requireNonNullElse(request.answer().answeredUs(), Interval.NEVER)
-                                        >= beforeOutage.startUs()));
+        return hasUnrecordedOffload(task, beforeOutage)
+                || task.requests().stream()
+                        .anyMatch(request -> wasOpenDuring(request, beforeOutage)
+                                || (request.scheduledUs() <= beforeOutage.endUs()
+                                        && !wasRunning
+                                        && !request.answer().isRefused()));
+    }
+
+    /** The history does not say which tasks a shed with an unknown outcome chose. */
+    private boolean hasUnrecordedOffload(TaskTimeline task, Interval interval) {
+        Submit submit = task.findSubmit();
+        return submit != null
+                && run.getRecord().history().stream()
+                        .anyMatch(line -> line.event() instanceof Shed shed
+                                && shed.site().equals(submit.site())
+                                && !line.answer().isDefinite()
+                                && wasOpenDuring(line, interval));
+    }
+
+    private static boolean wasOpenDuring(HistoryLine request, Interval interval) {
+        return interval.overlaps(new Interval(
+                request.scheduledUs(), requireNonNullElse(request.answer().answeredUs(), Interval.NEVER)));
     }
 
     private void checkLeak(TaskTimeline task, Reservation commitment) {

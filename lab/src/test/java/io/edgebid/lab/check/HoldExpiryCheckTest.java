@@ -2,6 +2,8 @@ package io.edgebid.lab.check;
 
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
 
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +55,18 @@ class HoldExpiryCheckTest extends CheckerFixture {
                 .addSitePause(HOST, 4500, 9000)
                 .addHold("b", HOST, 9400, 9500);
         assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @Test
+    void acceptsEntryOfShedWithUnknownOutcome() {
+        record.addPreload("b", 0, END_MS, null)
+                .addHold("a", HOST, 4000, 9500)
+                .addSitePause(HOST, 4500, 9000)
+                .addSitePause(ORIGIN, 4500, 9000)
+                .addHold("b", HOST, 9400, 9500);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+        record.addRequest(new Shed(4490.0, ORIGIN, 1), Answer.NONE);
+        assertNoViolation();
     }
 
     @Test
