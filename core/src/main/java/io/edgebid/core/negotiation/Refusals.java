@@ -41,13 +41,12 @@ final class Refusals {
                 .toList();
         List<Peer> withinLimit =
                 others.stream().filter(negotiation::isWithinLimit).toList();
-        if (withinLimit.isEmpty()) {
-            return others.stream().allMatch(peer -> peer.getRtt().isMeasured())
-                    ? RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT
-                    : RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+        if (withinLimit.stream().anyMatch(isUnreachable)
+                || others.stream().anyMatch(peer -> !peer.getRtt().isMeasured())) {
+            return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
         }
-        return withinLimit.stream().anyMatch(isUnreachable)
-                ? RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE
+        return withinLimit.isEmpty()
+                ? RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT
                 : RefusalReason.REFUSAL_REASON_NO_CAPACITY;
     }
 

@@ -21,7 +21,9 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +56,22 @@ class RefusalTest extends AbstractProtocolTest {
                         tuple("far", DECLINE_REASON_LATENCY),
                         tuple("silent", DECLINE_REASON_NO_REPLY),
                         tuple("shedding", DECLINE_REASON_SHEDDING));
+        assertNeverInterrupted();
+    }
+
+    @Test
+    void unmeasuredCandidateIsReportedAsUnreachableWhenOthersAreFull() {
+        city = CityFixture.builder()
+                .addSites(ORIGIN, "silent")
+                .addSite("no-slots", 3, 0)
+                .startCity();
+        city.partitionSites("silent");
+        city.listNodes(ORIGIN).forEach(SimulatedNode::kill);
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(8000);
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
+
+        assertRefused(city.offloadTask(ORIGIN, TASK), REFUSAL_REASON_SITE_UNREACHABLE);
         assertNeverInterrupted();
     }
 
