@@ -53,14 +53,46 @@ P1 to P5 held everywhere, apart from the documented exceptions below.
 Documented exceptions that occurred: 25 tasks ran again after a completion that a fault kept from being committed; 4 tasks
 worked for up to 1.35 s after a cancel was answered, on an isolated or paused worker; 3 holds outlived 3 s without a quorum.
 
+## Second check, after the fixes
+
+Commit 13518b0, on the same host at load averages of 50 to 75.
+
+| Run | Faults | Calls | Longest wait | Violations |
+|---|---|---|---|---|
+| `live --faults site --seed 2` | 16 | 8,222 | 2,074 ms | 129, all from two mistakes in the check (below); none in the same record once corrected |
+| `live --faults machine --seed 41` | 26 | 8,563 | 1,921 ms | none |
+| `record` on a `bench` run with faults, 42 processes | 7 | 240 | 1,990 ms | none |
+| `interface` | | | | none |
+
+Two `unknown` answers from a node without a quorum took 2,023 and 2,074 ms, during a host stall of 183 ms.
+
+| Finding | State |
+|---|---|
+| 1 | Fixed: an unmeasured candidate keeps the negotiation open, and has no `rtt_ms`. |
+| 2 | Mostly fixed by the reason `site_unreachable`. One refusal still said `no_capacity` with a silent, unmeasured candidate. That is now fixed, and has a test and a rule. |
+| 3 | Fixed: after 8 losses of a quorum, all nodes were ready at most 4.4 s after the site's first answer. |
+| 4, 5 | Fixed. |
+| 6 | The routes are still missing. The docs say that watermarks have no effect. |
+| 7 | Fixed: `host_and_origin_loss_ms` reports those tasks. |
+| 8 | Unchanged, 9 or 10 a run: all are offloads of tasks on the paused machines, which cannot be suspended. |
+
+Five consecutive `bench` runs with faults had no violation. Host site loss took at most 4.2 s. Machine loss took at most 6.8,
+3.8, 6.7, 3.8 and 3.6 s. The 4 of 448 tasks over 4 s had no free slot at their host and a paused origin, and started
+within 0.11 s of its return.
+
 ## Not established
 
 - Recovery times in a full city. With spare capacity, machine loss took at most 3.54 s (74 tasks). In the third session 19
   tasks took over 4 s, and none had free capacity at 3.7 s. The fourth had 137, up to 37 s, which were not examined one by one.
 - The 6 s for a lost host. The sessions overlap faults: 58 samples exceeded it, by up to 3.2 s, and were not all explained.
+  The second check had 25, up to 18.5 s. Each overlapped a lost quorum at its origin and at a third site, but the record does
+  not name a lease's witnesses.
 - Retention of keys for the full 10 minutes, full or stalled disks, power loss, several hosts, and the message counts.
 
 ## Mistakes in the check itself
 
 - It counted the tasks of a shed with an unknown outcome as refusals. The report's count as unknown is right.
 - It rejected `no_capacity` for any silent candidate, including one beyond the latency limit (119 cases, of which 22 remain).
+- It did not know the reason `site_unreachable` (128 cases).
+- It took a move for one within a site when the answer, delayed by a lost quorum, named a later restart at the new host.
+- `damage` delayed an answer into a fault of its node, where the deadline does not apply. It now backdates the request.

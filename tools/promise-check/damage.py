@@ -58,7 +58,8 @@ def understate_wait(record):
 
 
 def delay_call(record):
-    find_line([record.calls], op="submit")["answered_us"] += 10 * SECOND_US
+    # A later answer could overlap a fault of its node, which exempts the call.
+    find_line([record.calls], op="submit")["sent_us"] -= 10 * SECOND_US
 
 
 def lose_answer(record):

@@ -169,6 +169,8 @@ class SessionChecker:
         elif answer["reason"] == "no_capacity":
             self.require(not any(candidate["site"] in near_sites and candidate["reason"] in ("no_reply", "not_asked")
                                  for candidate in answer["candidates"]), "api.reason.no_capacity", near_sites, faults, answer)
+            self.require(all(candidate.get("rtt_ms") is not None for candidate in answer["candidates"]),
+                         "api.reason.unmeasured_candidate", faults, answer)
 
     def _check_moves(self):
         recoveries_ms = collections.defaultdict(list)
