@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -148,11 +149,10 @@ final class FaultSchedule implements SimulationListener {
             faultyNodeBySite.put(node.site(), node);
         }
         long durationNanos = Math.min(Timing.fromMillis(drawDurationMs()), endNanos - events.getNowNanos());
+        Optional<QuorumMonitor> monitor = Optional.ofNullable(quorumMonitorsBySite.get(node.site()));
+        monitor.ifPresent(QuorumMonitor::detectRecovery);
         injectFault(kind, city.getNode(node), durationNanos, insideTask);
-        QuorumMonitor monitor = quorumMonitorsBySite.get(node.site());
-        if (monitor != null) {
-            monitor.detectOutage();
-        }
+        monitor.ifPresent(QuorumMonitor::detectOutage);
     }
 
     private void injectFault(FaultKind kind, SimulatedNode node, long durationNanos, boolean insideTask) {

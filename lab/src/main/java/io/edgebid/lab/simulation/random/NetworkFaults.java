@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class NetworkFaults implements SimulationListener {
     private static final int REPLAYED_ENVELOPE_COUNT = 30;
     private static final int REPLAY_COUNT = 10;
+    private static final double MAX_ROUND_TRIP_MS = 400;
 
     private final SimulatedCity city;
     private final List<CityLink> links;
@@ -57,11 +58,12 @@ final class NetworkFaults implements SimulationListener {
             lastReplicationByReceiver.put(transmission.receiver(), transmission);
         } else if (transmission.frame().hasEnvelope()
                 && transmission.listSiteMessages().stream().anyMatch(NetworkFaults::isAboutAttempt)) {
-            Deque<Transmission> envelopes =
-                    getRecentEnvelopes(transmission.receiver().site());
-            envelopes.addLast(transmission);
-            if (envelopes.size() > REPLAYED_ENVELOPE_COUNT) {
-                envelopes.removeFirst();
+            if (delivered) {
+                recordEnvelope(transmission);
+            } else {
+                // A loss is reported at the send. An earlier replay would be faster than the link, and falsify its
+                // round trip.
+                city.getEvents().schedule(Timing.fromMillis(MAX_ROUND_TRIP_MS), () -> recordEnvelope(transmission));
             }
         }
     }
@@ -137,7 +139,7 @@ final class NetworkFaults implements SimulationListener {
 
     void changeRandomLink(String site, long durationNanos) {
         CityLink link = drawLink(site);
-        setRoundTrip(link, Math.rint(drawLogUniform(random, 2, 400)));
+        setRoundTrip(link, Math.rint(drawLogUniform(random, 2, MAX_ROUND_TRIP_MS)));
         city.getEvents().schedule(durationNanos, () -> setRoundTrip(link, link.rttMs()));
     }
 
@@ -169,6 +171,15 @@ final class NetworkFaults implements SimulationListener {
             case ANNOUNCEMENT, BID, DECLINE, AWARD, CONFIRM, SUSPEND, RELEASE, STATUS -> true;
             case PROBE, PROBE_REPLY, LEASE_REQUEST, LEASE_GRANT, WITNESS_REQUEST, WITNESS_REPLY, BODY_NOT_SET -> false;
         };
+    }
+
+    private void recordEnvelope(Transmission transmission) {
+        Deque<Transmission> envelopes =
+                getRecentEnvelopes(transmission.receiver().site());
+        envelopes.addLast(transmission);
+        if (envelopes.size() > REPLAYED_ENVELOPE_COUNT) {
+            envelopes.removeFirst();
+        }
     }
 
     private Deque<Transmission> getRecentEnvelopes(String site) {

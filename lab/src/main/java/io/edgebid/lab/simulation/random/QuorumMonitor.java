@@ -51,7 +51,15 @@ final class QuorumMonitor implements SimulationListener {
             startUs = city.getEvents().getNowUs();
             lastFaultUs = startUs;
             leaderEndUs = startUs;
+            polling = true;
             pollSite();
+        }
+    }
+
+    /** Also called before each fault, since a quorum can return and be lost again between two polls. */
+    void detectRecovery() {
+        if (polling && hasQuorum()) {
+            endOutage();
         }
     }
 
@@ -80,15 +88,23 @@ final class QuorumMonitor implements SimulationListener {
         if (!isNetworkReliable() || !nodes.stream().allMatch(faults::isHealthy)) {
             lastFaultUs = nowUs;
         }
-        polling = !hasQuorum() && nowUs - lastFaultUs < MAX_RECOVERY_US;
+        detectRecovery();
+        if (polling && nowUs - lastFaultUs >= MAX_RECOVERY_US) {
+            endOutage();
+        }
         if (!polling) {
-            onOutage.accept(new QuorumOutage(site, startUs, leaderEndUs, nowUs));
             return;
         }
         if (city.findLeader(site).isPresent()) {
             leaderEndUs = nowUs + POLL_INTERVAL_NANOS / 1000;
         }
         city.getEvents().schedule(POLL_INTERVAL_NANOS, this::pollSite);
+    }
+
+    private void endOutage() {
+        polling = false;
+        onOutage.accept(
+                new QuorumOutage(site, startUs, leaderEndUs, city.getEvents().getNowUs()));
     }
 
     private boolean hasQuorum() {
