@@ -59,7 +59,8 @@ Commit 13518b0, on the same host at load averages of 50 to 75.
 
 | Run | Faults | Calls | Longest wait | Violations |
 |---|---|---|---|---|
-| `live --faults site --seed 2` | 16 | 8,222 | 2,074 ms | 129, all from two mistakes in the check (below); none in the same record once corrected |
+| `live --faults site --seed 2` | 16 | 8,222 | 2,074 ms | 129 from two mistakes in the check (below); 1 under the rule added for finding 2 |
+| The same on 71ef320, with finding 2 fixed, at a load average of 30 | 17 | 8,215 | 1,897 ms | none |
 | `live --faults machine --seed 41` | 26 | 8,563 | 1,921 ms | none |
 | `record` on a `bench` run with faults, 42 processes | 7 | 240 | 1,990 ms | none |
 | `interface` | | | | none |
@@ -86,7 +87,7 @@ within 0.11 s of its return.
   tasks took over 4 s, and none had free capacity at 3.7 s. The fourth had 137, up to 37 s, which were not examined one by one.
 - The 6 s for a lost host. The sessions overlap faults: 58 samples exceeded it, by up to 3.2 s, and were not all explained.
   The second check had 25, up to 18.5 s. Each overlapped a lost quorum at its origin and at a third site, but the record does
-  not name a lease's witnesses.
+  not name a lease's witnesses. Its repeat had 13, up to 14.9 s, which were not examined one by one.
 - Retention of keys for the full 10 minutes, full or stalled disks, power loss, several hosts, and the message counts.
 
 ## Mistakes in the check itself
