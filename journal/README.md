@@ -1,0 +1,21 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and what failed.
+
+- [Baseline](baseline.md)
+- [Negotiation policy](negotiation-policy.md)
+- [Handover](handover.md)
+- [Site leases and witnesses](site-leases.md)
+- [Raft library](raft-library.md)
+- [Voter restarts](voter-restarts.md)
+- [Transport](transport.md)
+- [Processor time in a burst](burst-cpu.md)
+- [A node's CPU time and memory](node-cpu.md)
+- [JVM flags and the launcher](jvm-flags.md)
+- [The HTTP server in a cold JVM](http-server.md)
+- [The client's HTTP library and failover](http-client.md)
+- [Judging a run from its record](checker.md)
+- [The simulator](simulator.md)
+- [Seeded bugs](seeded-bugs.md)
+- [An independent check of the promises](promise-check.md)
+- [Running on separate hosts](separate-hosts.md)
