@@ -51,7 +51,7 @@ In the simulator, with announcements batched every 25 to 50 ms in a dense burst:
 
 | | `herding` p99 | Messages per request | `stadium` p99 | Messages per request | `stadium` placed |
 |---|---|---|---|---|---|
-| No batching or pacing | 174 | 5.1 | 165 | 4.6 | 99.9% |
+| No batching or pacing (an earlier commit) | 174 | 5.1 | 165 | 4.6 | 99.9% |
 | Batches and paced commits | 232 | 4.0 | 173 | 4.4 | 100.0% |
 | Batches also share bidders | 221 | 2.0 | 172 | 3.9 | 99.9% |
 
