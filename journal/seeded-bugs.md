@@ -5,63 +5,67 @@ Passing seeds are evidence only if a wrong protocol fails them. `tools/seeded-bu
 ## Method
 
 Each bug in `tools/seeded-bugs.txt` is one search and replace. The runner compiles the mutated file alone, puts it ahead
-of the jars, and runs `simulate --random` until a seed fails that passes without the mutation. Switches in production
+of the jars, and runs `simulate --random` until three seeds fail, or one hangs,
+that pass without the mutation. Switches in production
 code were rejected because they would ship the bugs, and patch files because any nearby edit breaks them.
 `SeededBugsTest` fails when a mutation no longer applies.
 
 ## Results
 
-Each cell has the first seed to fail and its first violation. Seeds run in parallel, so a lower one may fail too, and
-any change to the protocol or the faults gives a seed another meaning.
+At commit 9689f84, seeds 1..5000 detect 25 of 27 mutations. Seeds run in parallel, so a lower one may fail too, and any
+change to the protocol or the faults gives a seed another meaning.
 
-| Mutation | First run, seeds 1..1000 | With the added faults, seeds 1..2000 |
+| Mutation | Failing seeds | First violations |
 |---|---|---|
-| send-before-commit | 2: `execution_without_commitment` | 2: `execution_without_commitment` |
-| missing-fsync | 11: `exception` | 2: `exception` |
-| restarted-voter-keeps-identity | 27: `run_after_completion` | 208: `site_recovery` |
-| recovery-ignores-missing-voters | 335: `ledger_divergence` | 1873: `execution_without_commitment` |
-| no-leadership-check | 335: `run_after_completion` | 1518: `refused_offload_moved` |
-| worker-grant-without-leadership-check | 258: `admission_before_expiry` (false alarm) | **missed** |
-| site-grant-without-leadership-check | **missed** | **missed** |
-| gone-without-leadership-check | **missed** | **missed** |
-| admission-ignores-holds | 6: `overcommit` | 4: `overcommit` |
-| forwarding-ignores-uplink | 7: `overcommit` | 7: `overcommit` |
-| capacity-freed-before-worker-stops | 2: `execution_without_commitment` | 4: `run_after_cancellation` |
-| holds-never-expire | 2: `hold_overdue` | 2: `hold_overdue` |
-| placement-without-suspension | 2: `overlapping_executions` | 2: `overlapping_executions` |
-| resume-without-new-epoch | 3: `capacity_leak` | **hangs the simulator** |
-| duplicate-confirm-resumes-task | **missed** | 19: `fencing_token_order` |
-| outcome-not-stored | 2: `idempotency` | 2: `idempotency` |
-| no-drift-allowance | 376: `overlapping_executions` | 982: `overlapping_executions` |
-| witness-grants-after-revocation | 216: `execution_without_commitment` | 15: `overlapping_executions` |
-| no-wait-for-origin-grants | 53: `overlapping_executions` | 27: `overlapping_executions` |
-| no-wait-for-witness-grants | 392: `execution_without_commitment` | 15: `overlapping_executions` |
-| one-witness-renews-lease | **missed** | 27: `overlapping_executions` |
-| new-leader-ignores-earlier-grants | 3: `execution_without_commitment` | 17: `execution_without_commitment` |
-| worker-ignores-command-order | 493: `fencing_token_order` | 18: `fencing_token_order` |
-| worker-ignores-worker-lease | 14: `execution_without_commitment` | 14: `execution_without_commitment` |
-| worker-ignores-site-lease | 40: `execution_without_commitment` | 15: `overlapping_executions` |
+| send-before-commit | 1, 2, 4 | `execution_without_commitment` |
+| missing-fsync | 8, 9, 14 | `exception` |
+| restarted-voter-keeps-identity | 4, 42, 87 | `site_recovery` |
+| recovery-ignores-missing-voters | 1076, 1560, 1654 | `ledger_divergence`, `invalid_ledger_change` |
+| no-leadership-check | 96, 121, 463 | `execution_without_commitment` |
+| worker-grant-without-leadership-check | 96, 463, 636 | `execution_without_commitment` |
+| site-grant-without-leadership-check | **missed** |  |
+| gone-without-leadership-check | **missed** |  |
+| site-grant-bypasses-output-queue | 121, 489, 2057 | `execution_without_commitment`, `overlapping_executions` |
+| gone-bypasses-output-queue | 39, 134, 635 | `overlapping_executions`, `execution_without_commitment` |
+| admission-ignores-holds | 3, 4, 6 | `overcommit` |
+| forwarding-ignores-uplink | 7, 13, 14 | `overcommit` |
+| capacity-freed-before-worker-stops | 1, 2, 3 | `run_after_cancellation` |
+| holds-never-expire | 3, 4, 8 | `hold_overdue` |
+| placement-without-suspension | 1, 2, 3 | `overlapping_executions` |
+| resume-without-new-epoch | 16, 37 | `aborted` (a hang) |
+| duplicate-confirm-resumes-task | 191, 2356, 2688 | `fencing_token_order` |
+| outcome-not-stored | 1, 2, 3 | `idempotency` |
+| no-drift-allowance | 1037, 1305, 3725 | `execution_without_commitment` |
+| witness-grants-after-revocation | 463, 581, 661 | `execution_without_commitment`, `overlapping_executions` |
+| no-wait-for-origin-grants | 21, 115, 308 | `execution_without_commitment`, `overlapping_executions` |
+| no-wait-for-witness-grants | 588, 593, 661 | `execution_without_commitment`, `overlapping_executions` |
+| one-witness-renews-lease | 572, 617, 661 | `overlapping_executions`, `execution_without_commitment` |
+| new-leader-ignores-earlier-grants | 10, 17, 40 | `execution_without_commitment` |
+| worker-ignores-command-order | 364, 1400, 1800 | `fencing_token_order` |
+| worker-ignores-worker-lease | 10, 14, 15 | `execution_without_commitment` |
+| worker-ignores-site-lease | 21, 121, 188 | `execution_without_commitment` |
 
-The first run detected 20 of 25. It reported 21, but the record of seed 258 shows a hold that was appended during a
-quorum outage and applied after it, which has nothing to do with worker leases. A mutation shifts every later random
-draw, so a passing control run does not prove that the mutation caused the violation. The two `run_after_completion`
-results of that run were not traced. The `missing-fsync` exception is a node refusing its corrupt log.
+**Did the mutation cause the failure?** A mutation shifts every later random draw, so a passing control run does not
+prove it: an early run counted seed 258 as a detection of a missing leadership check, and it was a false alarm of the
+checker. The evidence is now statistical. The unmutated commit fails none of 100,000 seeds, so three failures within
+5,000 are not chance, and each violation is one that the removed mechanism prevents. The failures were not traced one
+by one. The `missing-fsync` exception is a node refusing its corrupt log.
 
 ## What the misses lacked
 
-| Missed | Situation that it needs | Fault added | Directed test that fails under the mutation |
-|---|---|---|---|
-| The three single leadership checks | A deposed leader that still hears other sites and workers, but not its voters | `REPLICATION_CUT`, `PAUSE_WITH_REPLICATION_CUT` | `LeadershipTest` |
-| duplicate-confirm-resumes-task | An old confirm that arrives while the task is suspended | `ENVELOPE_REPLAY` | `HandoverTest` |
-| one-witness-renews-lease | A host cut off together with exactly one of three witnesses | `SITE_PAIR_CUT` | `SiteLeaseTest` |
+The first run, on seeds 1..1000, detected 20 of 25.
 
-With these faults the second run reported 21 of 25. What remains:
+| Missed | Situation that it needs | Fault added |
+|---|---|---|
+| duplicate-confirm-resumes-task | An old confirm that arrives while the task is suspended | `ENVELOPE_REPLAY` |
+| one-witness-renews-lease | A host cut off together with exactly one of three witnesses | `SITE_PAIR_CUT` |
+| The three single leadership checks | A deposed leader that still hears other sites and workers | `REPLICATION_CUT`, with and without a pause, which detected none of them |
+| worker-grant-without-leadership-check | That leader must also resume with an acknowledgement queued, or Raft's timeout deposes it first, and its worker must not hear the successor | `PAUSE_WITH_NODE_SPLIT`, and a duplicate of the last replication frame |
 
-- The three single leadership checks are still missed. A likely cause, not measured: another check in the same or an
-  earlier output delays the message anyway.
-- resume-without-new-epoch loops forever on local messages in `SiteController.endTransaction`. Virtual time stops, so
-  no seed reports it; the runner has a timeout for that.
-- The violations of seeds 208, 1518 and 1873 were not traced to their mutations.
+The single checks for a site grant and for `gone` still survive. Outputs leave in order, and a leader that resumes has a
+worker's renewal due, whose own check holds back everything after it. The two `bypasses-output-queue` mutations support
+that explanation: the same messages, sent past the queue, are detected. They also skip the wait for a commit, so they
+are stronger bugs. `LeadershipTest` covers each single check.
 
 ## Real bugs that only directed tests found
 
@@ -77,4 +81,5 @@ The first test of message growth allowed 5% between 30 sites with 6 origins and 
 seeds, with three trips and messages counted singly, a request takes 6.57 to 6.94 messages in the first city and 6.96
 to 7.13 in the second. The difference follows the declines, 0.16 against 0.23 per request: an origin has more shedding
 sites to learn about. The same 6 origins among 120 sites take 6.29 to 6.47. The test now allows no growth for the same
-burst, and one message for the scaled one.
+burst. With the reserve price a request takes 4.5 to 4.9 messages, and the scaled burst added 0.15 and 0.39 on two
+commits, so the test allows it 0.6. A bound of 8% was tried and failed on the second.

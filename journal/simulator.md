@@ -85,6 +85,10 @@ Each has a test that fails without its fix. Options that were rejected on paper:
 **Still open:** the last fix narrows that window without closing it. If a winner is only slow, and the origin's leader
 fails when the request is about 1.5 to 1.8 s old, the answer is `unknown`.
 
+Any change to the product redraws the rare seeds. Two runs of 100,000 failed 2 and then 4 seeds before one passed at
+9689f84. The last four were errors of the simulator: it replayed a lost envelope faster than its link, which falsified a
+round trip sample (51904, 69150), and it missed a quorum that returned for less than one 50 ms poll (36270, 88745).
+
 ## Where the checker excused too much
 
 A later review narrowed three excuses, each with a test that the earlier checker fails:
