@@ -59,6 +59,19 @@ Batching costs about 50 ms where processors are free, and we accept that for hal
 no isolated gain to show: we timed it alternately against its parent, but failed to capture the parent's waits. It probably
 accounts for some of the 19 to 25 ms by which the median of a 10 s burst exceeds two round trips, so measure it again.
 
+## Sustained overload
+
+3,000 requests a second at one origin, one run each:
+
+| | Placed | Late or unknown | Longest wait, ms |
+|---|---|---|---|
+| Only the limit of 10,000 open negotiations | 5,708 | 24,294 | 2,159 |
+| Also refuse while over 400 requests are open and the oldest has waited 200 ms | 18,223 | 0 | 678 |
+
+A lower limit on the count alone would refuse most of one large shed, which finishes in time. The rule does not help when
+the whole host is saturated by 7,500 a second, since each origin then gets only 62 a second. That case still breaks the
+deadline, and needs a signal that tells it from `herding` and from one slow winner.
+
 ## Not tried
 
 Sending entries eagerly to one follower only; renewing site leases less often in a burst; fewer connections, to shorten the

@@ -161,7 +161,7 @@ public final class MoveCoordinator {
     }
 
     private void start(Move move, @Nullable String sourceSite) {
-        if (movesByTaskId.size() >= MAX_MOVE_COUNT) {
+        if (movesByTaskId.size() >= MAX_MOVE_COUNT || (move.request != null && requests.isOverloaded())) {
             refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
             return;
         }
