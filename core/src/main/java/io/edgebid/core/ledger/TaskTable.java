@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The records of the tasks whose origin is this site. */
@@ -27,6 +28,10 @@ public final class TaskTable {
     private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
     private final SequencedMap<String, Long> releaseNanos = new LinkedHashMap<>();
     private final Map<String, Long> moveNanos = new HashMap<>();
+
+    /** A lower bound on the latency limits of each host's tasks, so that a healthy link costs no scan. */
+    private final Map<String, Double> minLimitMsByHost = new HashMap<>();
+
     private long epochFloor;
     private long sizeBytes;
 
@@ -70,7 +75,22 @@ public final class TaskTable {
         return byHost.listRows(host);
     }
 
+    /** Returns the tasks placed at any other site than {@code site}. The table must not change during the stream. */
+    public Stream<TaskRecord> streamPlacedOutside(String site) {
+        return listHosts().stream().filter(host -> !host.equals(site)).flatMap(byHost::streamRows);
+    }
+
     public List<TaskRecord> listWithLimitUnder(String host, double rttMs) {
+        if (minLimitMsByHost.getOrDefault(host, Double.MAX_VALUE) >= rttMs) {
+            return List.of();
+        }
+        // The task that set the bound may have left.
+        minLimitMsByHost.put(
+                host,
+                byHost.streamRows(host)
+                        .mapToDouble(task -> task.getSpec().getLatencyLimitMs())
+                        .min()
+                        .orElse(Double.MAX_VALUE));
         return byHost.streamRows(host)
                 .filter(task -> task.getSpec().getLatencyLimitMs() < rttMs)
                 .toList();
@@ -111,6 +131,7 @@ public final class TaskTable {
         }
         if (task.hasPlacement()) {
             byHost.put(task.getPlacement().getSite(), taskId, task);
+            minLimitMsByHost.merge(task.getPlacement().getSite(), task.getSpec().getLatencyLimitMs(), Math::min);
         } else if (hasEnded(task)) {
             releaseNanos.put(taskId, timeNanos);
         } else {

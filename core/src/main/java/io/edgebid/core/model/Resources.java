@@ -10,6 +10,11 @@ public record Resources(long acceleratorSlots, long memoryMib, long uplinkMbps) 
         return new Resources(spec.getAcceleratorSlots(), spec.getMemoryMib(), spec.getUplinkMbps());
     }
 
+    /** Returns what the task takes at its origin beyond the uplink that forwarding it to another site takes. */
+    public static Resources computeNetOfForwarding(TaskSpec spec) {
+        return of(spec).getExcessOver(new Resources(0, 0, spec.getForwardingMbps()));
+    }
+
     public Resources plus(Resources other) {
         return new Resources(
                 acceleratorSlots + other.acceleratorSlots, memoryMib + other.memoryMib, uplinkMbps + other.uplinkMbps);

@@ -2,7 +2,6 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
-import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
@@ -19,6 +18,7 @@ import java.util.List;
 
 /** Brings this origin's tasks home, at a limited rate, for as long as that keeps it under its low watermark. */
 public final class ReturnPlanner {
+    /** At this interval, scanning the largest task table stays within the rate of a {@link ScanBudget}. */
     private static final long INTERVAL = Timing.fromMillis(1000);
 
     private final LeaderContext context;
@@ -53,21 +53,32 @@ public final class ReturnPlanner {
         }
         dueNanos = context.getNowNanos() + INTERVAL;
         allowance = allowance % 1 + policy.resolveReturnsPerSecond();
-        Resources room = capacity.getRoomUnder(lowWatermark);
-        for (TaskRecord task : listAway()) {
-            TaskSpec spec = task.getSpec();
-            // At home the task no longer needs forwarding.
-            Resources added = Resources.of(spec).getExcessOver(new Resources(0, 0, spec.getForwardingMbps()));
-            if (allowance >= 1
-                    && added.fitsIn(room)
-                    && planner.findObstacle(task, MoveCause.MOVE_CAUSE_RETURN) == null
-                    && isAdmissible(spec)) {
+        if (allowance >= 1) {
+            startReturns(capacity.getRoomUnder(lowWatermark), afterEach);
+        }
+    }
+
+    private void startReturns(Resources room, Runnable afterEach) {
+        List<TaskRecord> candidates = context.getLedger()
+                .getTasks()
+                .streamPlacedOutside(context.getSiteId())
+                .filter(task -> canReturn(task, room))
+                .sorted(Comparator.comparing(TaskRecord::getSpec, Demand.URGENCY_ORDER))
+                .toList();
+        Resources remainingRoom = room;
+        for (TaskRecord task : candidates) {
+            if (allowance >= 1 && canReturn(task, remainingRoom) && isAdmissible(task.getSpec())) {
                 moves.relocate(task, MoveCause.MOVE_CAUSE_RETURN, _ -> {});
                 afterEach.run();
-                room = room.minus(added);
+                remainingRoom = remainingRoom.minus(Resources.computeNetOfForwarding(task.getSpec()));
                 allowance--;
             }
         }
+    }
+
+    private boolean canReturn(TaskRecord task, Resources room) {
+        return Resources.computeNetOfForwarding(task.getSpec()).fitsIn(room)
+                && planner.findObstacle(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 
     private boolean isAdmissible(TaskSpec spec) {
@@ -75,14 +86,5 @@ public final class ReturnPlanner {
                         context.getSiteId(),
                         Announcement.newBuilder().setSpec(spec).setCause(MoveCause.MOVE_CAUSE_RETURN))
                 instanceof Admission.Admitted;
-    }
-
-    private List<TaskRecord> listAway() {
-        TaskTable tasks = context.getLedger().getTasks();
-        return tasks.listHosts().stream()
-                .filter(host -> !context.isLocal(host))
-                .flatMap(host -> tasks.listPlacedAt(host).stream())
-                .sorted(Comparator.comparing(TaskRecord::getSpec, Demand.URGENCY_ORDER))
-                .toList();
     }
 }

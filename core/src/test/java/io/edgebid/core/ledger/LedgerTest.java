@@ -165,6 +165,31 @@ class LedgerTest {
         assertThat(putAndGetMoveNanos(task.setEpoch(3), 40)).isEqualTo(40);
     }
 
+    @Test
+    void listsTasksWithLimitUnderRttAsTasksArriveAndLeave() {
+        TaskTable tasks = ledger.getTasks();
+        putPlacedTask("tight", "b", 20);
+        TaskRecord loose = putPlacedTask("loose", "b", 100);
+        assertThat(tasks.listWithLimitUnder("b", 20)).isEmpty();
+        assertThat(tasks.listWithLimitUnder("b", 21)).containsExactly(tasks.findById("tight"));
+
+        putPlacedTask("tight", "c", 20);
+        assertThat(tasks.listWithLimitUnder("b", 21)).isEmpty();
+        assertThat(tasks.listWithLimitUnder("b", 101)).containsExactly(loose);
+
+        TaskRecord returned = putPlacedTask("tight", "b", 20);
+        assertThat(tasks.listWithLimitUnder("b", 21)).containsExactly(returned);
+    }
+
+    private TaskRecord putPlacedTask(String taskId, String host, double latencyLimitMs) {
+        TaskRecord task = TaskRecord.newBuilder()
+                .setSpec(TaskSpec.newBuilder().setId(taskId).setLatencyLimitMs(latencyLimitMs))
+                .setPlacement(Placement.newBuilder().setSite(host))
+                .build();
+        ledger.apply(LedgerRecord.newBuilder().setPutTask(task).build(), 0);
+        return task;
+    }
+
     private long putAndGetMoveNanos(TaskRecord.Builder task, long timeNanos) {
         ledger.apply(LedgerRecord.newBuilder().setPutTask(task).build(), timeNanos);
         return ledger.getTasks().getMoveNanos(task.build());
