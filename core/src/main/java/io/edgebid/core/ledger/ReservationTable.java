@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A site's holds and commitments, keyed by hold id, and the tombstones of those that ended. */
@@ -142,6 +144,14 @@ public final class ReservationTable {
 
     public List<Reservation> listHostedOnMachine(int machine) {
         return hostedByMachine.listRows(machine);
+    }
+
+    /** Returns the rows of the included machines in machine order. The table must not change during the stream. */
+    public Stream<Reservation> streamHosted(IntPredicate isMachineIncluded) {
+        return hostedByMachine.listGroups().stream()
+                .filter(isMachineIncluded::test)
+                .sorted()
+                .flatMap(hostedByMachine::streamRows);
     }
 
     public List<Reservation> listCompleted(String origin, String taskId) {

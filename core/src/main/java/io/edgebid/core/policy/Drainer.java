@@ -19,14 +19,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Empties the machines, or the site, that an operator has marked. A task that fits nowhere else keeps running. */
 public final class Drainer {
     private static final int MAX_LISTED_TASK_COUNT = 1000;
 
     private final LeaderContext context;
-
     private final Evictions evictions;
     private final ExecutionSupervisor supervisor;
     private final Capacity capacity;
@@ -35,7 +33,6 @@ public final class Drainer {
 
     public Drainer(LeaderContext context, Evictions evictions, ExecutionSupervisor supervisor) {
         this.context = context;
-
         this.evictions = evictions;
         this.supervisor = supervisor;
         this.capacity = context.getLedger().getCapacity();
@@ -108,10 +105,8 @@ public final class Drainer {
     }
 
     private List<Reservation> listCommitted(IntPredicate isIncluded) {
-        return IntStream.range(0, context.getSite().machines().size())
-                .filter(isIncluded)
-                .boxed()
-                .flatMap(machine -> reservations.listHostedOnMachine(machine).stream())
+        return reservations
+                .streamHosted(isIncluded)
                 .filter(ReservationTable::isCommitment)
                 .toList();
     }

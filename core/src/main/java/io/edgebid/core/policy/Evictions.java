@@ -14,9 +14,9 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,13 @@ public final class Evictions {
     private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
     private static final long MAX_RETRY_DELAY = Timing.fromMillis(4000);
     private static final int MAX_BACKGROUND_COUNT = 32;
+
+    /** What the open evictions will free. */
+    record Leaving(Resources total, Map<Integer, Resources> byMachine) {
+        Resources getOnMachine(int machine) {
+            return byMachine.getOrDefault(machine, Resources.ZERO);
+        }
+    }
 
     private record OpenEviction(MoveCause cause, long sentNanos) {}
 
@@ -111,23 +118,29 @@ public final class Evictions {
         return failure == null ? null : failure.reason();
     }
 
-    /** Returns what the open evictions will free on the machines that {@code isIncluded} accepts. */
-    Resources sumLeaving(IntPredicate isIncluded) {
-        Resources leaving = Resources.ZERO;
+    /** Lets each task be asked again at once for this cause. */
+    void clearFailures(MoveCause cause) {
+        failures.keySet().removeIf(key -> key.cause() == cause);
+    }
+
+    Leaving sumLeaving() {
+        Resources total = Resources.ZERO;
+        Map<Integer, Resources> byMachine = new HashMap<>();
         for (long holdId : openByHoldId.keySet()) {
             Reservation reservation = reservations.findByHoldId(holdId);
-            if (reservation != null && isIncluded.test(reservation.getMachine())) {
-                leaving = leaving.plus(computeRelief(reservation));
+            if (reservation != null) {
+                Resources relief = computeRelief(reservation);
+                total = total.plus(relief);
+                byMachine.merge(reservation.getMachine(), relief, Resources::plus);
             }
         }
-        return leaving;
+        return new Leaving(total, byMachine);
     }
 
     /** Returns what the site gains when the task leaves. Forwarding its own task takes some of the uplink back. */
     Resources computeRelief(Reservation reservation) {
         TaskSpec spec = reservation.getSpec();
-        int forwardingMbps = context.isLocal(reservation.getOrigin()) ? spec.getForwardingMbps() : 0;
-        return Resources.of(spec).getExcessOver(new Resources(0, 0, forwardingMbps));
+        return context.isLocal(reservation.getOrigin()) ? Resources.computeNetOfForwarding(spec) : Resources.of(spec);
     }
 
     private void recordFailure(long holdId, RefusalReason reason) {

@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +53,6 @@ public final class RoomMaker {
     private final ScanBudget scanBudget = new ScanBudget();
 
     public RoomMaker(LeaderContext context, CapacityPolicy capacity, MoveCoordinator moves, Evictions evictions) {
-
         this.context = context;
         this.capacity = capacity;
         this.moves = moves;
@@ -73,19 +71,26 @@ public final class RoomMaker {
         waiters.sort(Comparator.comparing(waiter -> waiter.spec, Demand.URGENCY_ORDER));
         capacity.clearClaims();
         EvictionChoice choice = evictions.startChoice();
+        Evictions.Leaving leaving = evictions.sumLeaving();
         boolean evicted = false;
         int waitingCount = 0;
         for (Waiter waiter : waiters) {
+            boolean evicting = false;
             if (!waiter.move.isClosed() && !moves.placeLocally(waiter.move)) {
-                Plan plan = waitingCount < MAX_WAITING_COUNT ? findPlan(waiter, choice) : null;
+                Plan plan = waitingCount < MAX_WAITING_COUNT ? findPlan(waiter, choice, leaving) : null;
                 if (plan == null) {
                     moves.refuseUnplaced(waiter.move);
                 } else {
                     waitingCount++;
-                    evicted |= startPlan(waiter, plan);
+                    evicting = startPlan(waiter, plan);
                 }
             }
             afterEach.run();
+            if (evicting) {
+                evicted = true;
+                // Not before afterEach, in which this site may refuse to move its own tasks.
+                leaving = evictions.sumLeaving();
+            }
         }
         waiters.removeIf(waiter -> waiter.move.isClosed());
         return evicted;
@@ -98,19 +103,20 @@ public final class RoomMaker {
         return !plan.evicted().isEmpty();
     }
 
-    private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice) {
+    private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice, Evictions.Leaving leaving) {
         long timeLeftNanos = waiter.move.getDemand().deadlineNanos() - context.getNowNanos();
         if (timeLeftNanos <= 0) {
             return null;
         }
         Resources demand = Resources.of(waiter.spec);
         Resources siteDeficit =
-                demand.getShortfall(capacity.getSiteRoom(waiter.spec).plus(evictions.sumLeaving(_ -> true)));
+                demand.getShortfall(capacity.getSiteRoom(waiter.spec).plus(leaving.total()));
         Map<Integer, Resources> deficitsByMachine = new LinkedHashMap<>();
-        for (int machine : listMachines()
-                .filter(index -> capacity.canRun(index, waiter.spec) && !capacity.isAtTaskLimit(index))
-                .toArray()) {
-            Resources room = capacity.getMachineRoom(machine).plus(evictions.sumLeaving(index -> index == machine));
+        for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
+            if (!capacity.canRun(machine, waiter.spec) || capacity.isAtTaskLimit(machine)) {
+                continue;
+            }
+            Resources room = capacity.getMachineRoom(machine).plus(leaving.getOnMachine(machine));
             Resources deficit = demand.withoutUplink().getExcessOver(room);
             if (deficit.isZero() && siteDeficit.isZero()) {
                 return new Plan(machine, List.of());
@@ -131,9 +137,9 @@ public final class RoomMaker {
     }
 
     private List<Reservation> listCandidates(TaskSpec waiting, EvictionChoice choice) {
-        return listMachines()
-                .boxed()
-                .flatMap(machine -> context.getLedger().getReservations().listHostedOnMachine(machine).stream())
+        return context.getLedger()
+                .getReservations()
+                .streamHosted(_ -> true)
                 .filter(reservation -> (reservation.getSpec().getLatencyLimitMs() > waiting.getLatencyLimitMs()
                                 || reservation.getSpec().getPriority() < waiting.getPriority())
                         && evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM)
@@ -167,9 +173,5 @@ public final class RoomMaker {
         return chosen.size() <= MAX_EVICTION_COUNT && siteDeficit.fitsIn(choice.sumRelief(chosen))
                 ? new Plan(machine, chosen)
                 : null;
-    }
-
-    private IntStream listMachines() {
-        return IntStream.range(0, context.getSite().machines().size());
     }
 }

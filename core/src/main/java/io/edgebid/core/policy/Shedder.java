@@ -26,7 +26,6 @@ public final class Shedder {
     private final ScanBudget scanBudget = new ScanBudget();
 
     public Shedder(LeaderContext context, CapacityPolicy capacity, MoveCoordinator moves, Evictions evictions) {
-
         this.context = context;
         this.capacity = capacity;
         this.moves = moves;
@@ -65,16 +64,19 @@ public final class Shedder {
         if ((!aboveHigh && !capacity.isOverloaded()) || !scanBudget.tryScanReservations(context)) {
             return;
         }
-        // Between the watermarks a task gets one try, so that a site with full neighbors comes to rest.
-        List<Reservation> candidates = reservations.listHostedOrigins().stream()
-                .flatMap(origin -> reservations.listHosted(origin).stream())
+        // Between the watermarks a task gets one try per overload, so that shedding ends if the neighbors are full.
+        if (!capacity.isOverloaded()) {
+            evictions.clearFailures(MoveCause.MOVE_CAUSE_WATERMARK);
+        }
+        List<Reservation> candidates = reservations
+                .streamHosted(_ -> true)
                 .filter(reservation -> evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_WATERMARK)
                         && (aboveHigh || evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_WATERMARK) == null))
                 .toList();
         List<Reservation> chosen = evictions.startChoice().choose(candidates, computeRemainingExcess());
         capacity.setOverloaded(aboveHigh
                 || !chosen.isEmpty()
-                || !evictions.sumLeaving(_ -> true).isZero());
+                || !evictions.sumLeaving().total().isZero());
         for (Reservation reservation : chosen) {
             if (evictions.canStartBackground()) {
                 evictions.evict(reservation, MoveCause.MOVE_CAUSE_WATERMARK);
@@ -94,7 +96,7 @@ public final class Shedder {
 
     private Resources computeRemainingExcess() {
         return computeExcess(context.getSite().policy().findLowWatermark())
-                .getExcessOver(evictions.sumLeaving(_ -> true));
+                .getExcessOver(evictions.sumLeaving().total());
     }
 
     private Resources computeExcess(@Nullable Double watermark) {

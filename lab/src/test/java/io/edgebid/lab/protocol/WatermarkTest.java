@@ -40,6 +40,29 @@ class WatermarkTest extends AbstractProtocolTest {
     }
 
     @Test
+    void retriesTasksThatWereRefusedInAnEarlierOverload() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 120, WATERMARKS))
+                .addSite(createSiteWithOneWorker(HOST, 120))
+                .startCity();
+        assertPlaced(city.submitTask(HOST, createTask("filler").setAcceleratorSlots(120)), HOST);
+        for (String id : createIds(TASK, 96)) {
+            city.submitTask(ORIGIN, createTask(id).setMemoryMib(0).setUplinkMbps(0));
+        }
+        city.submitTask(ORIGIN, createTask("first-peak").setPriority(9).setDurationMs(2000));
+        city.advanceMillis(3000);
+        city.cancelTask(HOST, "filler");
+        city.advanceMillis(5000);
+        assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isEqualTo(96);
+
+        city.submitTask(ORIGIN, createTask("second-peak").setPriority(9));
+        city.advanceMillis(3000);
+
+        // At most 32 evictions are open at once, so the last 5 start between the watermarks.
+        assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isEqualTo(60);
+    }
+
+    @Test
     void shedsLowestPriorityThenFewestTasksThatCanMove() {
         startCity(SitePolicy.NONE);
         city.submitTask(ORIGIN, createTask("immovable").setPriority(0).setLatencyLimitMs(5));
