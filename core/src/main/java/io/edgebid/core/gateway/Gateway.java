@@ -45,6 +45,7 @@ public final class Gateway {
     private final Consumer<ForwardedRequest> leaderSender;
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
     private long lastCallId;
+    private long leaderContactNanos = Timing.NEVER;
 
     /** Call ids start at the random {@code incarnation}, so a reply meant for an earlier process matches nothing. */
     public Gateway(long incarnation, Consumer<ForwardedRequest> leaderSender) {
@@ -94,9 +95,17 @@ public final class Gateway {
         callsById.values().forEach(call -> forward(call, nowNanos));
     }
 
+    /** A leader with a quorum sends each node a frame at least once per worker heartbeat. */
+    public void recordLeaderContact(long nowNanos) {
+        leaderContactNanos = nowNanos;
+    }
+
     public void tick(long nowNanos) {
+        long maxAgeNanos = nowNanos - leaderContactNanos >= Timing.LEADERLESS_ANSWER_DEADLINE
+                ? Timing.LEADERLESS_ANSWER_DEADLINE
+                : Timing.ANSWER_DEADLINE;
         for (Call call : List.copyOf(callsById.values())) {
-            if (nowNanos - call.firstSentNanos >= Timing.ANSWER_DEADLINE) {
+            if (nowNanos - call.firstSentNanos >= maxAgeNanos) {
                 callsById.remove(call.id);
                 call.onReply.accept(NO_LEADER);
             } else if (nowNanos - call.forwardNanos >= RESEND_INTERVAL) {

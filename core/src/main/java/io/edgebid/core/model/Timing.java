@@ -12,6 +12,8 @@ public final class Timing {
     public static final long START_DEADLINE = fromMillis(1800);
     /** Age of a request at which the node that received it stops waiting for the leader. */
     public static final long ANSWER_DEADLINE = fromMillis(1870);
+    /** The same if no leader has been heard for this long. The rest of the 2 s absorbs garbage collection pauses. */
+    public static final long LEADERLESS_ANSWER_DEADLINE = fromMillis(1600);
 
     public static final long HOLD_TIMEOUT = fromMillis(2200);
     public static final long WORKER_LEASE = fromMillis(3000);

@@ -215,7 +215,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
                     received.head().headers(),
                     received.target(),
                     received.encodedId(),
-                    received.body().toByteArray());
+                    received.body().toByteArray(),
+                    ApiRequest.readArrivalNanos(channel));
             addExchange(received.head(), responder -> received.route().handler().accept(request, responder));
         }
     }

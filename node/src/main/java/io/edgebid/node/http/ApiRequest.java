@@ -5,6 +5,8 @@ import io.edgebid.api.ApiHeaders;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.Json;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
@@ -21,13 +23,25 @@ public final class ApiRequest {
     private final QueryStringDecoder target;
     private final String encodedId;
     private final byte[] body;
-    private final long receivedNanos = System.nanoTime();
+    private final long receivedNanos;
 
-    ApiRequest(HttpHeaders headers, QueryStringDecoder target, String encodedId, byte[] body) {
+    ApiRequest(HttpHeaders headers, QueryStringDecoder target, String encodedId, byte[] body, long receivedNanos) {
         this.headers = headers;
         this.target = target;
         this.encodedId = encodedId;
         this.body = body;
+        this.receivedNanos = receivedNanos;
+    }
+
+    /**
+     * Returns when the kernel last received data on {@code channel}, to within its timer tick. After a pause, that is
+     * well before the node reads the data.
+     */
+    static long readArrivalNanos(Channel channel) {
+        long queuedMs = channel instanceof EpollSocketChannel socket && socket.isActive()
+                ? socket.tcpInfo().lastDataRecv()
+                : 0;
+        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(queuedMs);
     }
 
     /** Returns the result of {@code parser}, whose argument errors are the client's and not the node's. */
@@ -74,7 +88,7 @@ public final class ApiRequest {
         return key == null ? "" : validateInput(() -> ApiLimits.checkIdempotencyKey(key));
     }
 
-    /** Returns the age that the client states plus the time spent behind pipelined requests. */
+    /** Returns the age that the client states plus the time since the request arrived. */
     public long computeAgeNanos() {
         String text = headers.get(ApiHeaders.REQUEST_AGE_MS);
         int statedMs = text == null ? 0 : parseInteger(ApiHeaders.REQUEST_AGE_MS, text, 0, MAX_AGE_MS);

@@ -122,6 +122,9 @@ public final class Node implements NodeService, FrameReceiver {
             return;
         }
         long nowNanos = loop.nanoTime();
+        if (frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice()) {
+            gateway.recordLeaderContact(nowNanos);
+        }
         switch (frame.getBodyCase()) {
             case REPLICATION -> log.receive(sender.index(), frame.getReplication());
             case RELAYED ->
