@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeInfo(
         String site,
         int index,
+        long pid,
         boolean ready,
         boolean leader,
         boolean voter,

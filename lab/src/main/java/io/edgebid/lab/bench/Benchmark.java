@@ -13,6 +13,7 @@ import io.edgebid.lab.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
@@ -62,7 +63,7 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
                     "the nodes in " + ClusterManifest.FILE_NAME + " are not those of the scenario's city");
         }
         OutputDirectory.prepare(output);
-        ReadinessMonitor.waitUntilReached(ReadinessMonitor.Stage.CONNECTED, manifest, () -> {}, progress);
+        ReadinessMonitor.waitUntilReached(ReadinessMonitor.Stage.CONNECTED, manifest, Map.of(), () -> {}, progress);
         try (RemoteCluster cluster = new RemoteCluster(manifest)) {
             List<HostClock> clocks =
                     cluster.listHosts().stream().map(cluster::measureClock).toList();

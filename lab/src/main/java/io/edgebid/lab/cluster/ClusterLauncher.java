@@ -98,16 +98,18 @@ public final class ClusterLauncher {
         Cluster cluster = new Cluster(directory, jvm, newSessions);
         try {
             List<ClusterManifest.Node> entries = new ArrayList<>();
+            Map<NodeId, Long> pids = new HashMap<>();
             for (ClusterManifest.Node entry : manifest.nodes()) {
                 NodeId node = entry.toNodeId();
                 Long runningPid = runningPids.get(directory.getConfigFile(node));
                 long pid = runningPid != null ? runningPid : cluster.startNode(node);
+                pids.put(node, pid);
                 entries.add(
                         entry.withProcess(pid, directory.getDataDirectory(node), jvm.createCommand(directory, node)));
                 cluster.checkNodesAlive();
             }
             new ClusterManifest(manifest.token(), entries, manifest.authority()).write(directory.root());
-            ReadinessMonitor.waitUntilReached(stage, manifest, cluster::checkNodesAlive, progress);
+            ReadinessMonitor.waitUntilReached(stage, manifest, pids, cluster::checkNodesAlive, progress);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             cluster.close();

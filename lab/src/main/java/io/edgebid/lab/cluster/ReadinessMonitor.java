@@ -1,6 +1,6 @@
 package io.edgebid.lab.cluster;
 
-import io.edgebid.api.NodeHealth;
+import io.edgebid.api.NodeInfo;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Polls a cluster's nodes while they start. */
 public final class ReadinessMonitor {
@@ -38,10 +39,15 @@ public final class ReadinessMonitor {
     /**
      * Returns when every node has reached {@code stage} in the same round of polls.
      *
+     * @param expectedPids where known, since the node of another directory may hold the port and accept the token
      * @param failureCheck runs before each round, and throws to abort
      */
     public static void waitUntilReached(
-            Stage stage, ClusterManifest manifest, Runnable failureCheck, Consumer<String> progress)
+            Stage stage,
+            ClusterManifest manifest,
+            Map<NodeId, Long> expectedPids,
+            Runnable failureCheck,
+            Consumer<String> progress)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         Duration deadline = STALL_TIMEOUT;
@@ -51,7 +57,7 @@ public final class ReadinessMonitor {
             Map<NodeId, SiteClient> clients = manifest.createNodeClients(transport);
             while (true) {
                 failureCheck.run();
-                List<NodeState> states = pollNodes(clients);
+                List<NodeState> states = pollNodes(clients, expectedPids);
                 List<NodeState> pending = states.stream()
                         .filter(state -> state.stage().compareTo(stage) < 0)
                         .toList();
@@ -91,22 +97,25 @@ public final class ReadinessMonitor {
                 .count();
     }
 
-    private static List<NodeState> pollNodes(Map<NodeId, SiteClient> clients) {
+    private static List<NodeState> pollNodes(Map<NodeId, SiteClient> clients, Map<NodeId, Long> expectedPids) {
         List<CompletableFuture<NodeState>> polls = new ArrayList<>();
-        clients.forEach((node, client) -> polls.add(pollNode(node, client)));
+        clients.forEach((node, client) -> polls.add(pollNode(node, client, expectedPids.get(node))));
         return polls.stream().map(CompletableFuture::join).toList();
     }
 
-    private static CompletableFuture<NodeState> pollNode(NodeId node, SiteClient client) {
-        return client.getHealth()
-                .thenCompose(health -> client.post(
-                                "/v1/connections", new ConnectionStatus(0, 0), ConnectionStatus.class)
-                        .thenApply(status -> new NodeState(node, findStage(health, status), status.connectedCount())))
-                .exceptionally(_ -> new NodeState(node, Stage.STARTING, 0));
+    private static CompletableFuture<NodeState> pollNode(NodeId node, SiteClient client, @Nullable Long expectedPid) {
+        NodeState starting = new NodeState(node, Stage.STARTING, 0);
+        return client.getNode()
+                .thenCompose(info -> expectedPid != null && info.pid() != expectedPid
+                        ? CompletableFuture.completedFuture(starting)
+                        : client.post("/v1/connections", new ConnectionStatus(0, 0), ConnectionStatus.class)
+                                .thenApply(status ->
+                                        new NodeState(node, findStage(info, status), status.connectedCount())))
+                .exceptionally(_ -> starting);
     }
 
-    private static Stage findStage(NodeHealth health, ConnectionStatus connections) {
-        if (!health.ready()) {
+    private static Stage findStage(NodeInfo info, ConnectionStatus connections) {
+        if (!info.ready()) {
             return Stage.LIVE;
         }
         return connections.connectedCount() == connections.keptCount() ? Stage.CONNECTED : Stage.READY;

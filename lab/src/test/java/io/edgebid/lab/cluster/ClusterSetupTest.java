@@ -2,11 +2,18 @@ package io.edgebid.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.sun.net.httpserver.HttpServer;
+import io.edgebid.api.NodeInfo;
+import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.install.FileTrees;
 import io.edgebid.lab.scenario.City;
+import io.edgebid.node.transport.ConnectionStatus;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +70,42 @@ class ClusterSetupTest {
                 .hasSize(5 + 2)
                 .allSatisfy(file -> assertThat(Files.getPosixFilePermissions(file))
                         .isEqualTo(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    @Test
+    void startFailsIfAnotherProcessAnswersOnTheNodesPort() throws IOException {
+        NodeInfo otherNode =
+                new NodeInfo("site-0", 0, ProcessHandle.current().pid(), true, true, true, "", null, false, "");
+        HttpServer server = HttpServer.create(new InetSocketAddress(HOSTS.getFirst(), 0), 0, "/", exchange -> {
+            byte[] body =
+                    Json.toBytes(exchange.getRequestMethod().equals("GET") ? otherNode : new ConnectionStatus(0, 0));
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        try {
+            int apiPort = server.getAddress().getPort();
+            new HostLayout(HOSTS, null, apiPort - 1, apiPort).writeDirectories(createSpec(1, 3), directory);
+            ClusterLauncher failingLauncher =
+                    new ClusterLauncher(_ -> new NodeJvm(FailingNode.class.getName(), List.of()), _ -> {});
+
+            assertThatIllegalStateException()
+                    .isThrownBy(() -> failingLauncher.startStoppedNodes(directory.resolve("hosts", HOSTS.getFirst())))
+                    .withMessageContaining("Address already in use");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** Fails after the launcher's first poll, as a node does whose port is taken. */
+    static final class FailingNode {
+        private FailingNode() {}
+
+        public static void main(String[] arguments) throws BindException, InterruptedException {
+            Thread.sleep(700);
+            throw new BindException("Address already in use");
+        }
     }
 
     @Test

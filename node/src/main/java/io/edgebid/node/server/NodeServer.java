@@ -175,6 +175,7 @@ public final class NodeServer {
         return new NodeInfo(
                 id.site(),
                 id.index(),
+                ProcessHandle.current().pid(),
                 status.ready(),
                 status.leader(),
                 status.voter(),
