@@ -85,6 +85,17 @@ public final class Manager {
         unannouncedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
     }
 
+    /** Returns whether the open negotiations are waiting for the network, and not for any site's work. */
+    public boolean isCutOff() {
+        return peers.isRecentlyCutOff();
+    }
+
+    /** Returns the result of a negotiation that reaches no site. */
+    public NegotiationResult explainCutOff(Demand demand) {
+        Negotiation negotiation = new Negotiation(demand, context.getNowNanos(), _ -> {});
+        return Refusals.explain(negotiation, peers, Refusals.findExhaustionReason(negotiation, peers, _ -> true));
+    }
+
     public void handleBid(String site, Bid bid) {
         Offer offer = findOffer(site, bid.getAttempt());
         // An attempt that is not open was released or has won. If the release was lost, the hold expires.

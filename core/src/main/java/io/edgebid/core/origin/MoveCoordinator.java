@@ -203,7 +203,8 @@ public final class MoveCoordinator {
     }
 
     private void start(Move move) {
-        if (movesByTaskId.size() >= MAX_MOVE_COUNT || (move.request != null && !requests.tryAdmit(move.request))) {
+        boolean admitted = move.request == null || requests.tryAdmit(move.request);
+        if (movesByTaskId.size() >= MAX_MOVE_COUNT || (!admitted && !manager.isCutOff())) {
             refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
             return;
         }
@@ -214,16 +215,18 @@ public final class MoveCoordinator {
                 refuse(move, RefusalReason.REFUSAL_REASON_NO_CAPACITY, List.of());
             }
         } else if (move.demand.targetSite() != null || siteId.equals(move.demand.sourceSite()) || !placeLocally(move)) {
-            negotiate(move);
+            negotiate(move, admitted);
         }
     }
 
     /** A task that cannot leave must take no holds, or its retries could keep another task from the same room. */
-    private void negotiate(Move move) {
-        if (origin.canLeave(getTask(move))) {
+    private void negotiate(Move move, boolean admitted) {
+        if (!origin.canLeave(getTask(move))) {
+            handleNoWinner(move);
+        } else if (admitted) {
             manager.negotiate(move.demand, result -> handleResult(move, result));
         } else {
-            handleNoWinner(move);
+            handleResult(move, manager.explainCutOff(move.demand));
         }
     }
 

@@ -21,6 +21,11 @@ public final class PeerTable {
     private static final long CONTACT_LIFETIME = Timing.fromMillis(2000);
     private static final long MAX_QUEUEING_DELAY = Timing.fromMillis(200);
 
+    /** Longer than any pause of this node that leaves it the leader. */
+    private static final long MIN_CUT_OFF_SILENCE = Timing.fromMillis(400);
+    /** By then no negotiation waits for the silent site any more. */
+    private static final long MAX_CUT_OFF_SILENCE = Timing.fromMillis(3000);
+
     private final LeaderContext context;
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
     private final List<Peer> candidates = new ArrayList<>();
@@ -74,6 +79,19 @@ public final class PeerTable {
 
     public boolean isSilent(Peer peer) {
         return peer.getSilenceNanos(context.getNowNanos()) > getReplyTimeout(peer);
+    }
+
+    /** Returns whether a candidate has recently stopped replying, and nothing arrives from any other. */
+    public boolean isRecentlyCutOff() {
+        boolean replyOverdue = false;
+        for (Peer peer : candidates) {
+            if (context.getAge(peer.getReceiptNanos()) < MIN_CUT_OFF_SILENCE) {
+                return false;
+            }
+            long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
+            replyOverdue |= silenceNanos >= MIN_CUT_OFF_SILENCE && silenceNanos < MAX_CUT_OFF_SILENCE;
+        }
+        return replyOverdue;
     }
 
     /** Describes the candidates, and the other sites that are in contact with this one. */

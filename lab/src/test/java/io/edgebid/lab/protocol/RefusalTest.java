@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -27,6 +28,7 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A refusal names its cause and leaves the task as it was. */
@@ -41,7 +43,7 @@ class RefusalTest extends AbstractProtocolTest {
                 .addLink(ORIGIN, "far", 110)
                 .startCity();
         city.submitTask(ORIGIN, createTask(TASK));
-        placeTasks("shedding", "local", 4, "shedding");
+        placeTasks("shedding", "local", 8, "shedding");
         city.partitionSites("silent");
         city.advanceMillis(5000);
         sendRequest("shedding", ClientRequest.newBuilder().setShedTaskCount(4));
@@ -99,6 +101,26 @@ class RefusalTest extends AbstractProtocolTest {
                 .extracting(CandidateView::getReason)
                 .containsOnly(DECLINE_REASON_ACCELERATOR_SLOTS);
         assertRefused(answers.getLast(), REFUSAL_REASON_SITE_UNREACHABLE);
+    }
+
+    @Test
+    void originThatIsCutOffIsNotOverloaded() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSites(HOST, SPARE).startCity();
+        city.partitionSites(ORIGIN);
+
+        List<CompletableFuture<ClientReply>> remoteReplies = new ArrayList<>();
+        List<CompletableFuture<ClientReply>> localReplies = new ArrayList<>();
+        for (int index = 0; index < 80; index++) {
+            remoteReplies.add(city.startSubmit(ORIGIN, createTask("remote-" + index)));
+            localReplies.add(city.startSubmit(
+                    ORIGIN, createTask("local-" + index).setAcceleratorSlots(0).setMemoryMib(1)));
+            city.advanceMillis(40);
+        }
+
+        assertThat(awaitAnswers(remoteReplies))
+                .extracting(Answer::getReason)
+                .containsOnly(REFUSAL_REASON_DEADLINE_EXCEEDED, REFUSAL_REASON_SITE_UNREACHABLE);
+        awaitAnswers(localReplies).forEach(answer -> assertPlaced(answer, ORIGIN));
     }
 
     @Test
