@@ -65,8 +65,8 @@ final class Components {
         grantor = new SiteLeaseGrantor(context, peers);
         witness = new Witness(context);
         workers = new WorkerLeases(context, holder);
-        shedding = new SheddingState(context);
         capacity = new CapacityPolicy(context, workers);
+        shedding = new SheddingState(context, capacity);
         bidder = new Bidder(context, capacity, shedding, policy);
         manager = new Manager(context, peers, prober, grantor, policy);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
