@@ -62,6 +62,10 @@ final class Watchdog implements AutoCloseable {
             }
         }
         process = startProcess();
+        // On a busy host, a deadline that is computed before the JVM has started could pass before it is read.
+        if (process.getInputStream().read() < 0) {
+            throw new IOException("the watchdog process exited");
+        }
         return sendDeadline(process);
     }
 

@@ -19,8 +19,8 @@ import java.util.List;
  * The watchdog process. It owns the PID namespace of a node's tasks, and a kernel timer that sends it SIGKILL. So the
  * tasks die at the deadline even if no process is scheduled again, and at once if this one dies.
  *
- * <p>It reads deadlines on {@code CLOCK_BOOTTIME}, which counts system suspends as the node's leases do. Once the timer is set to
- * one, it replies with the id of the process that created the namespace.
+ * <p>It writes one byte when it is ready. It then reads deadlines on {@code CLOCK_BOOTTIME}, which counts system suspends
+ * as the node's leases do. Once the timer is set to one, it replies with the id of the process that created the namespace.
  */
 public final class WatchdogMain {
     private static final int CLOCK_BOOTTIME = 7;
@@ -77,6 +77,8 @@ public final class WatchdogMain {
                                 .start()
                                 .waitFor());
             }
+            replies.writeByte(0);
+            replies.flush();
             for (long deadlineNanos = requests.readLong(); creator.isAlive(); deadlineNanos = requests.readLong()) {
                 setting.setAtIndex(JAVA_LONG, 2, deadlineNanos / NANOS_PER_SECOND);
                 setting.setAtIndex(JAVA_LONG, 3, deadlineNanos % NANOS_PER_SECOND);

@@ -1,0 +1,48 @@
+package io.edgebid.node.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Timing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class WatchdogTest {
+    @Test
+    void survivesAStartThatTakesLongerThanALease() throws Exception {
+        List<Long> earlierPids = listWatchdogPids(List.of());
+        try (Watchdog watchdog = new Watchdog(List.of())) {
+            FutureTask<Long> creatorPid = new FutureTask<>(watchdog::armTimer);
+            Thread.ofPlatform().start(creatorPid);
+            while (listWatchdogPids(earlierPids).isEmpty() && !creatorPid.isDone()) {
+                Thread.sleep(1);
+            }
+            long pid = listWatchdogPids(earlierPids).getFirst();
+
+            sendSignal("STOP", pid);
+            Thread.sleep(Duration.ofNanos(Timing.WORKER_LEASE));
+            sendSignal("CONT", pid);
+
+            assertThat(creatorPid.get()).isPositive();
+        }
+    }
+
+    private static List<Long> listWatchdogPids(List<Long> excludedPids) {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> child.info().command().orElse("").endsWith("java"))
+                .map(ProcessHandle::pid)
+                .filter(pid -> !excludedPids.contains(pid))
+                .toList();
+    }
+
+    private static void sendSignal(String signal, long pid) throws Exception {
+        new ProcessBuilder("/bin/sh", "-c", "kill -s " + signal + " " + pid)
+                .start()
+                .waitFor();
+    }
+}
