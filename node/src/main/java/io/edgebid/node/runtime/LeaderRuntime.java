@@ -41,6 +41,7 @@ final class LeaderRuntime {
     private final String siteId;
     private final SiteController controller;
     private final ReplicatedLog log;
+    private final LedgerReplica replica;
     private final EventLoop loop;
     private final FrameSender sender;
     private final NodeObserver observer;
@@ -57,12 +58,14 @@ final class LeaderRuntime {
             String siteId,
             SiteController controller,
             ReplicatedLog log,
+            LedgerReplica replica,
             EventLoop loop,
             FrameSender sender,
             NodeObserver observer) {
         this.siteId = siteId;
         this.controller = controller;
         this.log = log;
+        this.replica = replica;
         this.loop = loop;
         this.sender = sender;
         this.observer = observer;
@@ -121,7 +124,7 @@ final class LeaderRuntime {
         };
         for (LedgerBatch entry : output.getEntries()) {
             pending.incompleteCount++;
-            waitingLogCalls.add(() -> log.append(entry.toByteString(), onComplete));
+            waitingLogCalls.add(() -> log.append(replica.encodeBatch(entry), onComplete));
         }
         if (!output.getEntries().isEmpty()) {
             double intervalCount =

@@ -13,6 +13,7 @@ import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class LedgerReplica implements Replica {
     private final Consumer<Ledger> onGained;
     private final Runnable onLost;
     private final Queue<DeferredEntry> deferredEntries = new ArrayDeque<>();
+    private final IdentityHashMap<ByteString, LedgerBatch> ownBatchesByEntry = new IdentityHashMap<>();
     private int deferredBytes;
     private boolean leading;
     private Ledger ledger;
@@ -49,6 +51,16 @@ final class LedgerReplica implements Replica {
     Ledger getLedger() {
         applyDeferredEntries();
         return ledger;
+    }
+
+    /**
+     * Returns the log entry for this leader's {@code batch}. Its commit applies that same object, so the controller's
+     * ledger and this one share their rows (journal/single-origin.md).
+     */
+    ByteString encodeBatch(LedgerBatch batch) {
+        ByteString entry = batch.toByteString();
+        ownBatchesByEntry.put(entry, batch);
+        return entry;
     }
 
     @Override
@@ -75,7 +87,9 @@ final class LedgerReplica implements Replica {
     }
 
     private void applyRecords(ByteString entry, OptionalLong appendedNanos) {
-        for (LedgerRecord record : parse(LedgerBatch.parser(), entry).getRecordsList()) {
+        LedgerBatch ownBatch = ownBatchesByEntry.remove(entry);
+        LedgerBatch batch = ownBatch != null ? ownBatch : parse(LedgerBatch.parser(), entry);
+        for (LedgerRecord record : batch.getRecordsList()) {
             if (appendedNanos.isPresent()) {
                 ledger.apply(record, appendedNanos.getAsLong());
             } else {
@@ -109,6 +123,7 @@ final class LedgerReplica implements Replica {
     @Override
     public void onLeadershipLost() {
         leading = false;
+        ownBatchesByEntry.clear();
         onLost.run();
     }
 

@@ -199,7 +199,7 @@ public final class Node implements NodeService, FrameReceiver {
                     new LeaderContext(settings.id(), directory, ledger, platform.random(), loop.nanoTime());
             SiteController controller =
                     new SiteController(context, settings.policy(), latestSummary, log, platform.wallClock()::millis);
-            leadership = new LeaderRuntime(settings.id().site(), controller, log, loop, this::send, observer);
+            leadership = new LeaderRuntime(settings.id().site(), controller, log, replica, loop, this::send, observer);
         }
     }
 
