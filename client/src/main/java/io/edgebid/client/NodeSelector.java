@@ -3,12 +3,16 @@ package io.edgebid.client;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Chooses among a site's nodes, by index, from what earlier requests revealed. Confined to one event loop. */
 public final class NodeSelector {
     public static final int NONE = -1;
     /** A node that has answered nothing for this long is silent. No attempt is duplicated sooner. */
     public static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Beyond this many open attempts at the leader, other nodes do the HTTP work (journal/single-origin.md). */
+    static final int MAX_PREFERRED_ATTEMPT_COUNT = 64;
 
     /** Applies while the node answers other requests: the site is slow, and a duplicate would only add load. */
     private static final long SLOW_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
@@ -21,6 +25,7 @@ public final class NodeSelector {
 
     private final long[] avoidedUntilNanos;
     private final long[] lastSuccessNanos;
+    private final int[] openAttemptCounts;
     private int preferredIndex;
     private long nextDuplicateNanos;
 
@@ -28,18 +33,31 @@ public final class NodeSelector {
         avoidedUntilNanos = new long[nodeCount];
         Arrays.fill(avoidedUntilNanos, nowNanos);
         lastSuccessNanos = avoidedUntilNanos.clone();
+        openAttemptCounts = new int[nodeCount];
         nextDuplicateNanos = nowNanos - DUPLICATE_BURST_COUNT * DUPLICATE_INTERVAL_NANOS;
     }
 
-    /** Returns the first node from the preferred one that has not failed recently, else any, else {@link #NONE}. */
+    /** Returns the node for the next attempt, or {@link #NONE} if all are {@code excluded}. */
     public int selectNode(BitSet excluded, long nowNanos) {
+        int firstIndex = findFirstNode(excluded, nowNanos);
+        if (firstIndex == NONE || openAttemptCounts[firstIndex] < MAX_PREFERRED_ATTEMPT_COUNT) {
+            return firstIndex;
+        }
+        return IntStream.range(0, openAttemptCounts.length)
+                .filter(index -> index != firstIndex && !excluded.get(index) && !isAvoided(index, nowNanos))
+                .reduce((best, index) -> openAttemptCounts[index] < openAttemptCounts[best] ? index : best)
+                .orElse(firstIndex);
+    }
+
+    /** Returns the first node from the preferred one that has not failed recently, else any, else {@link #NONE}. */
+    private int findFirstNode(BitSet excluded, long nowNanos) {
         int fallback = NONE;
         for (int offset = 0; offset < avoidedUntilNanos.length; offset++) {
             int index = (preferredIndex + offset) % avoidedUntilNanos.length;
             if (excluded.get(index)) {
                 continue;
             }
-            if (nowNanos - avoidedUntilNanos[index] >= 0) {
+            if (!isAvoided(index, nowNanos)) {
                 return index;
             }
             if (fallback == NONE) {
@@ -47,6 +65,18 @@ public final class NodeSelector {
             }
         }
         return fallback;
+    }
+
+    private boolean isAvoided(int index, long nowNanos) {
+        return nowNanos - avoidedUntilNanos[index] < 0;
+    }
+
+    void recordAttemptStart(int index) {
+        openAttemptCounts[index]++;
+    }
+
+    void recordAttemptEnd(int index) {
+        openAttemptCounts[index]--;
     }
 
     /** The preference moves on from each follower until it reaches the leader, which saves a forwarding hop. */

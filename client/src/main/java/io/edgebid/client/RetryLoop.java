@@ -49,6 +49,7 @@ public final class RetryLoop {
         if (nodeIndex != NodeSelector.NONE) {
             attemptedNodes.set(nodeIndex);
             openNodes.set(nodeIndex);
+            selector.recordAttemptStart(nodeIndex);
             if (policy != RetryPolicy.SEQUENTIAL) {
                 setTimer(NodeSelector.SILENCE_TIMEOUT_NANOS, () -> checkSilence(nodeIndex, nowNanos));
             }
@@ -63,6 +64,7 @@ public final class RetryLoop {
     /** Starts the next attempt unless the call is finished. With {@code repeatable}, it may go to the same node. */
     public void finishAttempt(int nodeIndex, boolean repeatable) {
         openNodes.clear(nodeIndex);
+        selector.recordAttemptEnd(nodeIndex);
         attemptedNodes.set(nodeIndex, !repeatable);
         startAttempt();
     }

@@ -20,6 +20,25 @@ class NodeSelectorTest {
     }
 
     @Test
+    void spreadsAttemptsOverHealthyFollowersWhileTheLeaderIsBusy() {
+        int[] attemptCounts = new int[3];
+        for (int count = 0; count < 5 * NodeSelector.MAX_PREFERRED_ATTEMPT_COUNT; count++) {
+            int index = selector.selectNode(excluded, 0);
+            selector.recordAttemptStart(index);
+            attemptCounts[index]++;
+        }
+        assertThat(attemptCounts).containsExactly(64, 128, 128);
+
+        selector.recordFailure(1, 0);
+        assertThat(selector.selectNode(excluded, 0)).isEqualTo(2);
+        selector.recordAttemptEnd(0);
+        assertThat(selector.selectNode(excluded, 0)).isZero();
+        selector.recordAttemptStart(0);
+        selector.recordFailure(2, 0);
+        assertThat(selector.selectNode(excluded, 0)).isZero();
+    }
+
+    @Test
     void avoidsFailedNodeTemporarilyUnlessNoOtherRemains() {
         selector.recordFailure(1, 0);
         excluded.set(0);
