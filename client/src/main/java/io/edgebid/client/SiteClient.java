@@ -25,7 +25,6 @@ import io.edgebid.api.TaskHistory;
 import io.edgebid.api.TaskListing;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
-import io.edgebid.api.json.Json;
 import io.edgebid.client.NodeConnections.Response;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
@@ -38,7 +37,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -68,11 +66,6 @@ public final class SiteClient {
                 .toList();
         selector = new NodeSelector(nodes.size(), System.nanoTime());
         authorization = "Bearer " + access.token();
-    }
-
-    /** Returns the thread on which this client works. A call made there needs no hand-off. */
-    public Executor getExecutor() {
-        return loop;
     }
 
     /** Opens connections ahead of a burst and finds the leader. Nodes that do not answer are not an error. */
@@ -281,9 +274,8 @@ public final class SiteClient {
             String key,
             Class<T> responseType,
             RetryPolicy policy) {
-        byte[] json = body == null ? new byte[0] : Json.toBytes(body);
         return new Call<>(
-                method, target, json, authorization, ApiLimits.checkIdempotencyKey(key), responseType, policy);
+                method, target, body, authorization, ApiLimits.checkIdempotencyKey(key), responseType, policy);
     }
 
     private <T> CompletableFuture<T> executeCall(Call<T> call) {

@@ -148,10 +148,9 @@ final class LoadDriver implements ReplayTarget {
     @Override
     public void sendRequest(Request request, String idempotencyKey, ObjLongConsumer<SiteReply> onReply) {
         SiteClient client = requireNonNull(siteClients.get(request.site()));
-        // On a saturated host the one replay thread falls behind, so it neither encodes requests nor times replies.
+        // On a saturated host the one replay thread falls behind, so the client's threads time the replies.
         deliverResult(
-                CompletableFuture.completedFuture(client)
-                        .thenComposeAsync(_ -> startCall(client, request, idempotencyKey), client.getExecutor())
+                startCall(client, request, idempotencyKey)
                         .exceptionally(LoadDriver::toFailureReply)
                         .thenApply(reply -> Map.entry(reply, getTimeUs())),
                 timed -> onReply.accept(timed.getKey(), timed.getValue()));
