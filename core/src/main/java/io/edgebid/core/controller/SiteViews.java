@@ -60,7 +60,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         int limit = query.getLimit() > 0 ? Math.min(query.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
         TaskPage.Builder page = TaskPage.newBuilder();
         Iterator<TaskRecord> tasks =
-                context.getLedger().getTasks().viewAfter(query.getAfterId()).iterator();
+                context.getLedger().getTasks().streamAfter(query.getAfterId()).iterator();
         while (tasks.hasNext() && page.getTasksCount() < limit) {
             page.addTasks(components.origin.describe(tasks.next()));
         }

@@ -12,9 +12,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,11 @@ public final class TaskTable {
     /** Includes the ended tasks that are still retained. */
     static final int MAX_TASK_COUNT = 50_000;
 
-    private final NavigableMap<String, TaskRecord> byId = new TreeMap<>();
+    private final Map<String, TaskRecord> byId = new LinkedHashMap<>();
+
+    /** Serves only scans. A look-up in a tree of this size misses the processor's cache at most levels. */
+    private final NavigableSet<String> sortedIds = new TreeSet<>();
+
     private final GroupIndex<String, String, TaskRecord> byHost = new GroupIndex<>();
     private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
     private final SequencedMap<String, Long> releaseNanos = new LinkedHashMap<>();
@@ -53,14 +58,15 @@ public final class TaskTable {
                 || sizeBytes >= Ledger.MAX_TABLE_BYTES;
     }
 
-    /** Returns a live view in id order. */
+    /** Returns a live view in insertion order. */
     public Collection<TaskRecord> viewAll() {
-        return viewAfter("");
+        return Collections.unmodifiableCollection(byId.values());
     }
 
-    /** Returns a live view of the tasks whose id follows {@code taskId}, in id order. */
-    public Collection<TaskRecord> viewAfter(String taskId) {
-        return Collections.unmodifiableCollection(byId.tailMap(taskId, false).values());
+    /** Returns the tasks whose id follows {@code taskId}, in id order. */
+    public Stream<TaskRecord> streamAfter(String taskId) {
+        return Stream.iterate(sortedIds.higher(taskId), Objects::nonNull, sortedIds::higher)
+                .map(this::getById);
     }
 
     public List<String> listHosts() {
@@ -124,6 +130,8 @@ public final class TaskTable {
                 previous != null && previous.getEpoch() == task.getEpoch() ? getMoveNanos(task) : timeNanos;
         if (previous != null) {
             removeFromIndexes(previous);
+        } else {
+            sortedIds.add(taskId);
         }
         sizeBytes += task.getSerializedSize();
         if (task.hasPlacement() && task.getEpoch() > task.getFirstEpoch()) {
@@ -141,6 +149,7 @@ public final class TaskTable {
 
     void remove(String taskId) {
         TaskRecord task = requireNonNull(byId.remove(taskId), "the removed task does not exist");
+        sortedIds.remove(taskId);
         removeFromIndexes(task);
         epochFloor = Math.max(epochFloor, task.getEpoch());
     }
@@ -148,11 +157,16 @@ public final class TaskTable {
     void export(Ledger.RecordSink sink) {
         releaseNanos.forEach(
                 (taskId, nanos) -> sink.accept(LedgerRecord.newBuilder().setPutTask(byId.get(taskId)), nanos));
-        byId.forEach((taskId, task) -> {
+        for (String taskId : sortedIds) {
             if (!releaseNanos.containsKey(taskId)) {
+                TaskRecord task = getById(taskId);
                 sink.accept(LedgerRecord.newBuilder().setPutTask(task), getMoveNanos(task));
             }
-        });
+        }
+    }
+
+    private TaskRecord getById(String taskId) {
+        return requireNonNull(byId.get(taskId));
     }
 
     private void removeFromIndexes(TaskRecord task) {
