@@ -20,6 +20,10 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
             "-XX:+UseSerialGC",
             "-Xms20m",
             "-XX:NewSize=10m",
+            // A survivor is copied once. With empty survivor spaces, the young generation also grows with the old one
+            // at every collection, and not only at full ones (journal/single-origin.md).
+            "-XX:MaxTenuringThreshold=0",
+            "-XX:SurvivorRatio=100",
             // The node collects its whole heap after it has grown, and that should return the excess at once.
             "-XX:-ShrinkHeapInSteps",
             "-XX:MinHeapFreeRatio=20",

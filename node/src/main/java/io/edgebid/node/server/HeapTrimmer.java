@@ -35,12 +35,12 @@ final class HeapTrimmer {
     private void checkGrowth() {
         long currentBytes = heapBytes.getAsLong();
         // A heap that is still growing shows a burst, which should not wait for a full collection. Under
-        // steady load it never stops growing, so that exception is bounded.
+        // steady load it never stops growing, so that exception ends one interval after the allowance is used up.
         long allowanceBytes = currentBytes == previousBytes ? 0 : BURST_ALLOWANCE_BYTES;
-        if (currentBytes > trimmedBytes * MAX_GROWTH_FACTOR + allowanceBytes) {
+        if (previousBytes > trimmedBytes * MAX_GROWTH_FACTOR + allowanceBytes) {
             trimHeap();
         }
-        previousBytes = currentBytes;
+        previousBytes = heapBytes.getAsLong();
         loop.schedule(CHECK_INTERVAL, this::checkGrowth);
     }
 

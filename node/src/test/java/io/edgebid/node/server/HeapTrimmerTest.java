@@ -22,7 +22,9 @@ class HeapTrimmerTest {
         new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES).start();
 
         assertThat(checkHeap(20 << 20)).isEqualTo(20 << 20);
-        assertThat(checkHeap(40 << 20)).isEqualTo(LIVE_BYTES);
+        assertThat(checkHeap(40 << 20)).isEqualTo(40 << 20);
+        assertThat(checkHeap(60 << 20)).isEqualTo(LIVE_BYTES);
+        assertThat(checkHeap(200 << 20)).isEqualTo(200 << 20);
     }
 
     @Test
