@@ -116,7 +116,10 @@ final class BidderSelector {
                 bidder.peer(),
                 bidder.weight()
                         * steering.getWeight(
-                                negotiation.limitNanos, bidder.peer().getRtt().getUpperBoundNanos(), scarcity)));
+                                negotiation.limitNanos,
+                                bidder.peer().getRtt().getUpperBoundNanos(),
+                                scarcity,
+                                bidder.peer().getLoad().estimateDepletion(context.getNowNanos()))));
         if (likely.size() <= SHORTAGE_SITE_COUNT) {
             prober.recordShortage(negotiation.limitNanos, negotiation.resources);
         }

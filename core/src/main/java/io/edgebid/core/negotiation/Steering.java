@@ -34,8 +34,10 @@ final class Steering {
      *
      * @param scarcity the fraction of sites within the limit that have no room. When most have none, neighboring origins
      *     need the near sites too, so the factor also falls with the unused part of the limit.
+     * @param depletion how much of the site's reported room other origins have probably taken. They all steer alike,
+     *     so without it they would herd to the same far sites.
      */
-    double getWeight(long limitNanos, long rttNanos, double scarcity) {
+    double getWeight(long limitNanos, long rttNanos, double scarcity, double depletion) {
         if (recordedCount - sortedCount > sortedLimits.length / 8) {
             sortedLimits = Arrays.copyOf(recentLimits, (int) Math.min(recordedCount, SAMPLE_SIZE));
             Arrays.sort(sortedLimits);
@@ -45,6 +47,7 @@ final class Steering {
         double tighterShare = tighterCount <= 0 ? 0 : (double) tighterCount / sortedLimits.length;
         double unusedShare = 1 - (double) rttNanos / Math.max(1, limitNanos);
         double cost = tighterShare
+                + depletion
                 + Math.min(SCARCITY_WEIGHT * scarcity * scarcity * scarcity * scarcity, MAX_DISTANCE_WEIGHT)
                         * unusedShare;
         return Math.max(Double.MIN_NORMAL, StrictMath.exp(-strength * cost));

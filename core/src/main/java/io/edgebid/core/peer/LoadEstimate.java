@@ -15,11 +15,20 @@ public final class LoadEstimate {
     /** The age at which a report says no more than the prior. */
     private static final long REPORT_LIFETIME = Timing.fromMillis(40_000);
 
+    /** The time over which a site's rate of filling is averaged. */
+    private static final long FILL_WINDOW = Timing.fromMillis(1000);
+    /** A burst is not assumed to last longer than this after the last report. */
+    private static final long MAX_EXTRAPOLATION = Timing.fromMillis(3000);
+
     private final FreeCapacity declared;
     private FreeCapacity reported;
     private long reportNanos = Timing.NEVER;
     private long releaseNanos = Timing.NEVER;
     private Resources announced = Resources.ZERO;
+    /** Of the scarcest resource; 0 before the first report. */
+    private double reportedFreeFraction;
+    /** A moving average of the free fraction, up to the last report. */
+    private double earlierFreeFraction;
 
     LoadEstimate(Site site) {
         LoadReport.Builder empty = LoadReport.newBuilder().setFreeUplinkMbps(site.uplinkMbps());
@@ -70,6 +79,16 @@ public final class LoadEstimate {
                 + priorWeight * declared.estimateRoom(demand, PRIOR_FREE_FRACTION, announced);
     }
 
+    /** Returns the multiple of its reported room that the site has lost since, if it kept filling at the same rate. */
+    public double estimateDepletion(long nowNanos) {
+        if (earlierFreeFraction <= reportedFreeFraction || reportedFreeFraction <= 0) {
+            return 0;
+        }
+        return (earlierFreeFraction / reportedFreeFraction - 1)
+                * Math.min(nowNanos - reportNanos, MAX_EXTRAPOLATION)
+                / FILL_WINDOW;
+    }
+
     /** Debits an announcement that the site has not answered yet. */
     public void addAnnounced(Resources demand) {
         announced = announced.plus(demand);
@@ -82,6 +101,11 @@ public final class LoadEstimate {
     void setReport(LoadReport report, long nowNanos) {
         FreeCapacity previous = reported;
         reported = new FreeCapacity(report);
+        double retainedWeight = StrictMath.exp((double) (reportNanos - nowNanos) / FILL_WINDOW);
+        earlierFreeFraction =
+                reportedFreeFraction + retainedWeight * Math.max(0, earlierFreeFraction - reportedFreeFraction);
+        reportedFreeFraction = 1 - declared.sum.minus(reported.sum).getDominantShare(declared.sum);
+
         // What a shedding site frees goes to its own submissions.
         if (reportNanos == Timing.NEVER || (!reported.sum.fitsIn(previous.sum) && !report.getShedding())) {
             releaseNanos = nowNanos;

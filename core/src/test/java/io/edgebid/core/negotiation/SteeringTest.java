@@ -15,10 +15,18 @@ class SteeringTest {
         assertThat(computeFarToNearRatio(0, 0.5)).isEqualTo(1);
     }
 
+    @Test
+    void prefersNearerSiteToOneThatIsFilling() {
+        Steering steering = new Steering(8);
+        long limitNanos = Timing.fromMillis(100);
+        assertThat(steering.getWeight(limitNanos, Timing.fromMillis(35), 0.4, 0))
+                .isGreaterThan(100 * steering.getWeight(limitNanos, Timing.fromMillis(40), 0.4, 1));
+    }
+
     private static double computeFarToNearRatio(double strength, double scarcity) {
         Steering steering = new Steering(strength);
         long limitNanos = Timing.fromMillis(100);
-        return steering.getWeight(limitNanos, Timing.fromMillis(40), scarcity)
-                / steering.getWeight(limitNanos, Timing.fromMillis(10), scarcity);
+        return steering.getWeight(limitNanos, Timing.fromMillis(40), scarcity, 0)
+                / steering.getWeight(limitNanos, Timing.fromMillis(10), scarcity, 0);
     }
 }
