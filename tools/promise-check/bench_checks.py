@@ -8,12 +8,16 @@ import math
 
 import node_checks
 from city import RESOURCES, City
+from policy_checks import check_admissions
 from records import (ANSWER_DEADLINE_US, SECOND_US, STEP_PERIOD_US, build_executions, compute_percentiles,
                      read_directory, read_json_lines)
 
 PROCESS_FAULTS = ("kill", "pause", "resume", "restart", "isolate")
 LINK_FAULTS = ("partition", "heal", "set_link")
 UNDONE_BY = {"kill": "restart", "pause": "resume", "isolate": "heal", "partition": "heal"}
+BACKGROUND_CAUSES = ("watermark", "return", "drain")
+# A larger error would hide an overlap as long as a handover.
+MAX_CLOCK_ERROR_US = 20_000
 REQUEST_KEYS = {"scheduled_us", "answered_us", "outcome", "host", "started", "reason"}
 FAULT_KEYS = {"scheduled_us", "applied_us", "machines", "was_voter"}
 REPORT_NUMBERS = ("request_count", "placed_count", "refused_count", "unknown_count", "messages_per_request",
@@ -33,6 +37,7 @@ class BenchRecord:
         self.execution_files = read_directory(directory / "executions")
         self.ledgers = read_directory(directory / "ledger")
         self.report = json.loads((directory / "report.json").read_text())
+        self.has_several_hosts = (directory / "driver-history.jsonl").exists()
 
     def run_checks(self, findings):
         BenchChecker(self, findings).check_all()
@@ -41,7 +46,7 @@ class BenchRecord:
 class BenchChecker:
     def __init__(self, record, findings):
         self.record, self.findings, self.require = record, findings, findings.require
-        history = record.history
+        history, self.clock_error_us = record.history, record.report["clock_error_us"]
         self.executions = build_executions(record.execution_files)
         self.tasks = {line["task"]: line for line in history if line["op"] == "submit"}
         self.requests = [line for line in history if line["op"] in ("submit", "offload")]
@@ -59,9 +64,11 @@ class BenchChecker:
         self.require(record.ledgers.keys() == record.city.machines.keys(), "format.ledger_files", *record.ledgers)
         node_checks.check_execution_files(findings, record.execution_files, lambda site, *interval: any(
             (fault["op"], fault.get("site")) == ("pause", site) for fault in self._find_faults(*interval)))
-        node_checks.check_executions(findings, record.city, self.tasks, self.executions, self._describe_faults)
+        node_checks.check_executions(findings, record.city, self.tasks, self.executions, self._describe_faults, self.clock_error_us)
         usage, commits = node_checks.check_ledgers(findings, record.city, record.ledgers, self.end_us, self._lacked_quorum)
-        node_checks.check_commitments(findings, self.tasks, self.executions, commits)
+        node_checks.check_commitments(findings, self.tasks, self.executions, commits, self.clock_error_us)
+        for site in record.ledgers:
+            check_admissions(self, site)
         self._check_preload()
         for line in self.requests:
             self._check_outcome(line)
@@ -85,7 +92,9 @@ class BenchChecker:
     def _check_history_format(self):
         remaining = iter(self.record.history)
         for event in self.record.workload:
-            if not self.require(any(event.items() <= line.items() for line in remaining), "format.history_event", event):
+            # Sites are preloaded concurrently, so only timed events keep their order.
+            lines = remaining if "at_ms" in event else [self.tasks.get(event["task"], {})]
+            if not self.require(any(event.items() <= line.items() for line in lines), "format.history_event", event):
                 break
         for line in self.record.history:
             expected = FAULT_KEYS if line["op"] in PROCESS_FAULTS + LINK_FAULTS else REQUEST_KEYS
@@ -117,7 +126,8 @@ class BenchChecker:
                 rtt_ms = change["rtt_ms"] + change.get("jitter_ms", 0) / 2 if change["applied_us"] < interval[0] else 0
         self.require(rtt_ms <= task["latency_limit_ms"], "P4.latency", line, rtt_ms)
         if line["started"]:
-            self.require(any(run.site == line["host"] and interval[0] <= run.start_us <= interval[1] for run in runs),
+            earliest_us, latest_us = interval[0] - self.clock_error_us, interval[1] + self.clock_error_us
+            self.require(any(run.site == line["host"] and earliest_us <= run.start_us <= latest_us for run in runs),
                          "P3.placed_without_start", line, runs)
         else:
             self.require(self._describe_faults(*interval, pair), "P3.not_started_without_fault", line)
@@ -136,13 +146,15 @@ class BenchChecker:
         for name in REPORT_NUMBERS:
             self.require(type(report.get(name)) in (int, float), "format.report", name, report.get(name))
         self.require(report.get("violations") == [], "report.violations", report.get("violations"))
+        self.require(self.clock_error_us <= MAX_CLOCK_ERROR_US * self.record.has_several_hosts, "report.clock_error", self.clock_error_us)
         outcomes = collections.Counter(line["outcome"] for line in requests)
         request_count = sum(event.get("task_count", 1) for event in self.record.workload
                             if "at_ms" in event and event["op"] in ("submit", "offload", "shed"))
         expected = {"request_count": request_count, "placed_count": outcomes["placed"],
                     "refused_count": outcomes["refused"],
-                    "unknown_count": len(requests) - outcomes["placed"] - outcomes["refused"], "clock_error_us": 0,
-                    "holds_per_placement": sum(line["event"] == "hold" for lines in self.record.ledgers.values()
+                    "unknown_count": len(requests) - outcomes["placed"] - outcomes["refused"],
+                    "holds_per_placement": sum(line["event"] == "hold" and line.get("cause") not in BACKGROUND_CAUSES
+                                               for lines in self.record.ledgers.values()
                                                for line in lines) / max(1, outcomes["placed"])}
         for name, value in expected.items():
             self.require(math.isclose(report[name], value, abs_tol=0.01), "report.figure", name, report[name], value)

@@ -27,6 +27,16 @@ def wait_until(condition, timeout_s):
     return True
 
 
+@contextlib.contextmanager
+def edit_json(path):
+    """Yields the document in path, then replaces the file atomically."""
+    document, temporary_path = json.loads(path.read_text()), path.with_suffix(".new")
+    yield document
+    temporary_path.touch(0o600)
+    temporary_path.write_text(json.dumps(document))
+    temporary_path.replace(path)
+
+
 class Node:
     def __init__(self, entry, token):
         self.entry, self.token = entry, token
@@ -83,7 +93,9 @@ class Node:
         if disk == "stale":
             shutil.copytree(self.stale_directory, self.data_directory)
         with open(self.data_directory.with_name("restart.log"), "ab") as log:
-            self.process = subprocess.Popen(self.entry["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            # Linux shares processor time by session, and `cluster up` also gives each node its own.
+            self.process = subprocess.Popen(
+                self.entry["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         self.pid = self.process.pid
 
 
@@ -94,23 +106,33 @@ class Cluster:
         self.nodes = [Node(entry, document["token"]) for entry in document["nodes"]]
         self.sites = dict(group_by(self.nodes, lambda node: node.site))
         self.link_faults = {"partitions": [], "isolated_nodes": [], "changed_links": []}
-        self.link_lock = threading.Lock()
+        self.link_lock, self.file_lock = threading.Lock(), threading.Lock()
 
     def is_site_ready(self, site):
         states = [node.get_health() for node in self.sites[site]]
         return all(state.get("ready") for state in states) and sum(state["voter"] for state in states) == 3
 
     @contextlib.contextmanager
-    def apply_link_fault(self, kind, fault):
-        self._update_link_faults(self.link_faults[kind].append, fault)
+    def apply_link_fault(self, kind, *faults):
+        self._update_link_faults(self.link_faults[kind].append, faults)
         try:
             yield
         finally:
-            self._update_link_faults(self.link_faults[kind].remove, fault)
+            self._update_link_faults(self.link_faults[kind].remove, faults)
 
-    def _update_link_faults(self, update, fault):
+    def change_files(self, site):
+        """Makes every node reload: changes a setting of site that no rule depends on, and replaces an unused token."""
+        with self.file_lock:
+            with edit_json(self.directory / "directory.json") as document:
+                policy = next(entry for entry in document["sites"] if entry["id"] == site).setdefault("policy", {})
+                policy["returns_per_second"] = 11 if policy.get("returns_per_second", 10) == 10 else 10
+            with edit_json(self.directory / "tokens.json") as document:
+                document["tokens"][2:] = [{"role": "operator", "sha256": os.urandom(32).hex()}]
+
+    def _update_link_faults(self, update, faults):
         with self.link_lock:
-            update(fault)
+            for fault in faults:
+                update(fault)
             # A paused node would apply the request after it resumes, so only responsive nodes get it.
             if not any(node.send_request("GET", "/livez", timeout_s=0.2)[0]
                        and node.send_request("POST", "/v1/emulation", self.link_faults)[0] in (200, 204)

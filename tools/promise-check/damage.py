@@ -4,7 +4,7 @@ import itertools
 import multiprocessing
 
 from bench_checks import BenchRecord
-from feature_damages import EVENT_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES
+from feature_damages import EVENT_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES, RECOVERY_DAMAGES, SLOW_LINK_DAMAGES, SURGE_DAMAGES
 from records import SECOND_US, Findings
 
 PARALLEL_CHECK_COUNT = 4
@@ -95,6 +95,14 @@ def backdate_cancels(record):
             call["answered_us"] = call["sent_us"]
 
 
+def log_exception(record):
+    record.logs["damaged"] = '{"stack_trace": ""}'
+
+
+def log_token(record):
+    record.logs["damaged"] = record.token
+
+
 NODE_DAMAGES = {duplicate_execution_file: "P2.overlap", reset_fencing_tokens: "P2.fencing_token",
                 shrink_machines: "P1.executions", inflate_commit: "P1.ledger",
                 delay_commit: "P1.execution_without_commitment", backdate_hold: "P5.hold_age",
@@ -104,7 +112,7 @@ BENCH_DAMAGES = {delay_history_answer: "P4.deadline", delete_history_line: "form
 SESSION_DAMAGES = {delay_call: "P4.deadline", lose_answer: "P4.definite_answer",
                    change_repeated_answers: "api.idempotency", clear_task_view: "P3.task_lost",
                    leak_capacity: "P5.capacity_leak", regress_reads: "api.stale_read",
-                   backdate_cancels: "P2.run_after_cancel"}
+                   backdate_cancels: "P2.run_after_cancel", log_exception: "node.logged_error", log_token: "node.logged_token"}
 
 
 def list_damages(record):
@@ -113,7 +121,10 @@ def list_damages(record):
     damages = [(rule, damage) for damage, rule in (NODE_DAMAGES | (BENCH_DAMAGES if is_bench else SESSION_DAMAGES)).items()]
     if not is_bench:
         damages += EVENT_DAMAGES.items()
-        damages += POLICY_DAMAGES.items() if any(call["op"] == "drain" for call in record.calls) else ()
+        features = {call["op"] for call in record.calls} | {fault["action"] for fault in record.faults}
+        for feature, group in (("drain", POLICY_DAMAGES), ("dry_run", SURGE_DAMAGES), ("slow_link", SLOW_LINK_DAMAGES),
+                               ("kill", RECOVERY_DAMAGES)):
+            damages += group.items() if feature in features else ()
         damages += PROCESS_DAMAGES.items() if record.has_processes else ()
     return damages
 

@@ -21,9 +21,17 @@ SITE_FAULTS = [
 SHUTDOWN_FAULTS = [
     *(("terminate", target, disk) for target in ("leader", "any") for disk in ("intact", "empty", "stale")),
     ("terminate", "two_voters", "intact"), ("terminate", "all", "intact")]
+# A fourth element makes the fault intermittent.
+UNSTABLE_FAULTS = [
+    *((action, "leader", None, True) for action in ("pause", "isolate")),
+    *(("partition", target, None, True) for target in ("site", "one_way", "pair")),
+    ("slow_link", "site", None), ("slow_link", "pair", None), ("reload", "site", None), ("reload", "site", None)]
 PROFILES = {"none": [], "machine": MACHINE_FAULTS, "site": SITE_FAULTS, "all": MACHINE_FAULTS + SITE_FAULTS,
-            "shutdown": SHUTDOWN_FAULTS}
+            "shutdown": SHUTDOWN_FAULTS, "unstable": UNSTABLE_FAULTS}
 DURATIONS_S = (0.2, 1, 2.5, 3.5, 5, 8)
+# An intermittent fault alternates at intervals around the leader timeout of 300 ms.
+INTERVAL_RANGE_S = (0.05, 0.6)
+SLOW_RTTS_MS = (75, 160)
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 RECOVERY_TIMEOUT_S = 25
 
@@ -36,23 +44,36 @@ class FaultInjector:
         self.lock = threading.Lock()
         self.faults = []
 
-    def inject_until(self, stopped):
+    def inject_until(self, stopped, wait_for_peak):
         """Applies one fault after another until the event `stopped` is set. Threads may call it concurrently."""
         while not stopped.wait(self.random.uniform(0.2, 1)):
+            peak_site = wait_for_peak(stopped, self.random)
             with self.lock:
                 kind = next(self.schedule, None)
-                if not kind or not self.healthy_sites:
+                if not kind or not self.healthy_sites or stopped.is_set():
                     return
-                site = self.healthy_sites.pop(self.random.randrange(len(self.healthy_sites)))
+                site = self.healthy_sites.pop(self.healthy_sites.index(peak_site) if peak_site in self.healthy_sites
+                                              else self.random.randrange(len(self.healthy_sites)))
             if self._run_fault(site, *kind):
                 self.healthy_sites.append(site)
 
-    def _run_fault(self, site, action, target, disk):
-        nodes = [] if action == "partition" else self._select_nodes(site, target)
-        fault = {"action": action, "target": target, "disk": disk, "site": site,
-                 "nodes": [node.index for node in nodes], "start_us": read_clock_us()}
-        with self._apply_fault(site, action, target, disk, nodes):
-            time.sleep(self.random.choice(DURATIONS_S))
+    def _run_fault(self, site, action, target, disk, is_intermittent=False):
+        nodes = [] if action in ("partition", "slow_link", "reload") else self._select_nodes(site, target)
+        fault = {"action": action, "target": target, "disk": disk, "site": site, "intermittent": is_intermittent,
+                 "nodes": [node.index for node in nodes], "start_us": read_clock_us(),
+                 "machines": [machine for node in nodes for machine in node.entry["machines"]]}
+        if action in ("partition", "slow_link"):
+            others = [other for other in self.cluster.sites if other != site]
+            fault["others"] = self.random.sample(others, 1) if target == "pair" else others
+        for _ in range(self.random.randint(3, 12) if is_intermittent else 0):
+            with self._apply_fault(fault, nodes):
+                time.sleep(self.random.uniform(*INTERVAL_RANGE_S))
+            time.sleep(self.random.uniform(*INTERVAL_RANGE_S))
+        if not is_intermittent:
+            with self._apply_fault(fault, nodes):
+                applied_us = read_clock_us()
+                time.sleep(self.random.choice(DURATIONS_S))
+                fault["in_force_us"] = applied_us, read_clock_us()
         fault["undone_us"] = read_clock_us()
         # A resumed node reports its state from before the pause until it has read its sockets.
         time.sleep(1)
@@ -70,16 +91,20 @@ class FaultInjector:
                 "follower": [node for node in voters if not health[node]["leader"]][:1],
                 "any": nodes[:1], "two_voters": voters[:2], "all": nodes}[target]
 
-    def _apply_fault(self, site, action, target, disk, nodes):
+    def _apply_fault(self, fault, nodes):
+        action, site = fault["action"], fault["site"]
         if action == "isolate":
-            return self.cluster.apply_link_fault("isolated_nodes", {"site": site, "index": nodes[0].index}) \
-                if nodes else contextlib.nullcontext()
+            return self.cluster.apply_link_fault("isolated_nodes", *({"site": site, "index": node.index} for node in nodes))
         if action == "partition":
-            others = [other for other in self.cluster.sites if other != site]
-            return self.cluster.apply_link_fault("partitions", {
-                "sites": [site], "others": self.random.sample(others, 1) if target == "pair" else others,
-                "one_way": target == "one_way"})
-        return apply_process_fault(action, disk, nodes)
+            return self.cluster.apply_link_fault(
+                "partitions", {"sites": [site], "others": fault["others"], "one_way": fault["target"] == "one_way"})
+        if action == "slow_link":
+            fault["rtt_ms"] = self.random.choice(SLOW_RTTS_MS)
+            return self.cluster.apply_link_fault("changed_links", *(
+                {"from": site, "to": other, "rtt_ms": fault["rtt_ms"], "jitter_ms": 0} for other in fault["others"]))
+        if action == "reload":
+            return contextlib.nullcontext(self.cluster.change_files(site))
+        return apply_process_fault(action, fault["disk"], nodes)
 
 
 @contextlib.contextmanager

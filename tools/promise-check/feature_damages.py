@@ -52,6 +52,18 @@ def delay_restarts(record):
         line["time_us"] += 3 * SECOND_US * (line["fencing_token"] // 10000 - 1)
 
 
+def prolong_slow_links(record):
+    end_us = record.summary["end_us"]
+    update_rows(select_rows(record.faults, action="slow_link"), start_us=0, end_us=end_us, in_force_us=(0, end_us))
+
+
+def backdate_faults(record):
+    """Leaves one fault that stopped a task, and makes it begin before the load, when every site has room."""
+    record.calls[:] = [call for call in record.calls if "drain" not in call["op"]]
+    record.faults[:] = [fault | {"start_us": 0, "end_us": record.summary["end_us"], "nodes": [0]}
+                        for fault in select_rows(record.faults, action="kill")[-1:]]
+
+
 def delete_undrains(record):
     record.calls[:] = [call for call in record.calls if call["op"] != "undrain"]
 
@@ -66,6 +78,7 @@ def end_with_room_at_origins(record):
 
 
 # Each rule, and a function that damages a record so that the rule must report it.
+RECOVERY_DAMAGES = {"recovery.machine_loss": backdate_faults}
 EVENT_DAMAGES = {
     "events.unavailable": lambda record: update_rows(record.streams, complete=False),
     "events.unsignalled_gap": lambda record: get_lines(record).pop(5),
@@ -84,6 +97,8 @@ EVENT_DAMAGES = {
     "events.refusal_list": lambda record: update_rows(select_answers(record, "refusals"), refusals=[], retained_since=None),
     "api.reason.unmeasured_candidate": lambda record: update_rows(
         itertools.chain(*(answer.get("candidates", ()) for answer in select_answers(record, "offload"))), rtt_ms=None),
+    "api.reason.site_unreachable": lambda record: (
+        record.faults.clear(), update_rows(select_answers(record, "offload"), reason="site_unreachable")),
     "api.unknown_with_200": lambda record: select_answers(record, "offload")[0].update(outcome="unknown"),
     "P4.definite_answer": lambda record: update_rows(
         itertools.chain(*(answer["results"] for answer in select_answers(record, "shed"))), outcome="unknown"),
@@ -108,6 +123,14 @@ POLICY_DAMAGES = {
     "P4.unacknowledged_move": lambda record: (record.faults.clear(), update_rows(
         (event["move"] for event in select_events(record) if get_cause(event) == "watermark"), cause="offload")),
 }
+SURGE_DAMAGES = {
+    "api.id_placed_twice": lambda record: update_rows(select_rows(record.calls, op="submit", phase="repeat", status=200)[:1], key="other"),
+    "api.conflict_without_task": lambda record: update_rows(select_rows(record.calls, op="submit", phase="repeat"), status=409),
+    "api.status": lambda record: update_rows(select_rows(record.calls, op="reused_key"), status=200),
+    "api.unexpected_effect": lambda record: select_events(record, type="refused")[0].update(
+        task=select_rows(record.calls, op="dry_run")[0]["task"]),
+}
+SLOW_LINK_DAMAGES = {"P4.latency_on_slow_link": prolong_slow_links}
 PROCESS_DAMAGES = {
     "P2.process_overlap": lambda record: prolong_processes(record, 0.2),
     "P1.slot_shared": lambda record: prolong_processes(record, 0.2),

@@ -106,7 +106,7 @@ class ClusterChecker:
             self.expect_status(200, "GET", route)
         for route in ("/v1/events", "/metrics"):
             status = self.nodes[0].send_request("GET", route)[0]
-            self.require(status == 200, "api.route", route, status, excuse=status == 404 and "not implemented")
+            self.require(status == 200, "api.route", route, status)
 
     def check_invalid_requests(self):
         for fields in INVALID_FIELDS:

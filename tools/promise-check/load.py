@@ -11,6 +11,8 @@ KEYED_OPERATIONS = ("submit", "offload", "recall", "shed")
 RECENT_TASK_COUNT = 80
 HISTORY_COUNT = 300
 RETRY_TIMEOUT_S = 60
+CALL_TIMEOUT_S = 4
+HEADERS = {"key": "Idempotency-Key", "age_ms": "Edgebid-Request-Age-Ms"}
 
 
 def describe_call(node, request, sent_us, status, answer):
@@ -33,7 +35,7 @@ class LoadDriver:
         with concurrent.futures.ThreadPoolExecutor(512) as pool:
             futures, due = [], time.monotonic()
             while not stopped.wait(max(0, due - time.monotonic())):
-                due += self.random.expovariate(requests_per_second)
+                due += self.random.expovariate(requests_per_second * self._get_rate_factor())
                 request = self._generate_request()
                 first, second = self.random.sample(self.cluster.sites[request["site"]], 2)
                 futures.append(pool.submit(self.call_node, first, request))
@@ -73,11 +75,22 @@ class LoadDriver:
 
     def call_node(self, node, request, delay_s=0):
         time.sleep(delay_s)
-        headers = {"Idempotency-Key": request["key"]} if "key" in request else {}
+        headers = {name: str(request[field]) for field, name in HEADERS.items() if field in request} | request.get("headers", {})
         sent_us = read_clock_us()
-        status, answer, _ = node.send_request(request["method"], request["path"], request.get("body"), headers)
+        status, answer, _ = node.send_request(request["method"], request["path"], request.get("body"), headers,
+                                              request.get("disconnect_after_s", CALL_TIMEOUT_S))
         self.calls.append(describe_call(node, request, sent_us, status, answer))
         return status, answer
+
+    def wait_for_peak(self, stopped, random):
+        """Waits for the next peak of the load and returns its origin. A steady load returns None at once."""
+        return None
+
+    def _get_rate_factor(self):
+        return 1
+
+    def _generate_name(self, prefix, site):
+        return f"{prefix}-{next(self.sequence)}"
 
     def _choose_site(self):
         sites = list(self.cluster.sites)
@@ -90,7 +103,7 @@ class LoadDriver:
         site = self._choose_site()
         request = {"op": operation, "site": site, "phase": "load", "method": "GET", "path": f"/v1/{operation}"}
         if operation == "submit":
-            task = self._generate_task()
+            task = self._generate_task(site)
             if self.consumer_port:
                 # The other behaviors change a task's running time, which is checked for those that reach duration_s.
                 behaviors = ("plain", "ignore_sigterm", "exit_once", "complete", "fork") if task["duration_s"] == 3600 else ("plain", "fork")
@@ -107,14 +120,14 @@ class LoadDriver:
                            method="DELETE" if operation == "cancel" else "GET",
                            path=f"/v1/tasks/{submission['task']}" + (f"/{operation}" if operation in KEYED_OPERATIONS else ""))
         if operation in KEYED_OPERATIONS:
-            request.update(method="POST", key=f"key-{next(self.sequence)}")
+            request.update(method="POST", key=self._generate_name("key", request["site"]))
             self.keyed_requests.append(request)
         return request
 
-    def _generate_task(self):
+    def _generate_task(self, site):
         choose = self.random.choice
         kind, model = choose((("camera", "detector-s"), ("chat", "chat-8b")))
-        return {"id": f"task-{next(self.sequence)}", "kind": kind, "model": model,
+        return {"id": self._generate_name("task", site), "kind": kind, "model": model,
                 "accelerator_slots": choose((1, 1, 1, 2)), "memory_mib": choose((1024, 4096, 8192)),
                 "uplink_mbps": choose((1, 4, 8)), "latency_limit_ms": choose((20, 40, 60, 150, 150)),
                 "duration_s": choose((0.2, 1, 2, 4, 3600, 3600)), "priority": choose(range(10)),

@@ -90,12 +90,12 @@ def check_execution_files(findings, execution_files, was_paused):
     findings.figures["step_gap_ms"] = compute_percentiles(gaps_ms)
 
 
-def check_executions(findings, city, tasks, executions, describe_faults):
+def check_executions(findings, city, tasks, executions, describe_faults, clock_error_us=0):
     """describe_faults(start_us, end_us, sites) lists the faults that excuse the rerun of a completed task."""
     changes = []
     for task, runs in executions.items():
         for earlier, later in itertools.combinations(runs, 2):
-            findings.require(earlier.end_us <= later.start_us, "P2.overlap", earlier, later)
+            findings.require(earlier.end_us <= later.start_us + clock_error_us, "P2.overlap", earlier, later)
             findings.require(earlier.fencing_token < later.fencing_token, "P2.fencing_token", earlier, later)
         for earlier, later in itertools.pairwise(runs):
             faults = describe_faults(earlier.end_us, later.start_us, (earlier.site, tasks[task]["site"]))
@@ -154,12 +154,12 @@ def check_ledgers(findings, city, ledgers, end_us, lacked_quorum):
     return usage, commits
 
 
-def check_commitments(findings, tasks, executions, commits):
+def check_commitments(findings, tasks, executions, commits, clock_error_us=0):
     """Requires a commitment of the task's size, and forwarding uplink at its origin, throughout each execution."""
     for task_id, task in tasks.items():
         for run in executions[task_id]:
             covering = [commit for commit in commits[task_id]
-                        if commit["time_us"] <= run.start_us and run.end_us <= commit["release_us"]]
+                        if commit["time_us"] <= run.start_us + clock_error_us and run.end_us <= commit["release_us"] + clock_error_us]
             findings.require(any((commit["site"], commit["machine"]) == (run.site, run.machine)
                                  and all(commit[resource] == task[resource] for resource in RESOURCES)
                                  for commit in covering), "P1.execution_without_commitment", run, commits[task_id])

@@ -2,11 +2,12 @@
 
 import json
 import random
+import resource
 import signal
 import time
 
 from city import generate_city
-from cluster import start_cluster, wait_until
+from cluster import edit_json, start_cluster, wait_until
 from interface_checks import TASK, run_command
 
 TIMEOUT_S = 30
@@ -45,6 +46,33 @@ class OperatorChecker:
         with self.cluster.apply_link_fault(
                 "changed_links", {"from": "site-0", "to": placed["site"], "rtt_ms": 160, "jitter_ms": 0}):
             self.expect_restart("operator.slow_link", "slow-link", placed, placed["site"])
+
+    def check_failed_write(self):
+        """Lets the log of site-1's leader reach a file size limit, which fails a write as a full disk does."""
+        leader, other = sorted(self.list_voters("site-1"), key=lambda node: not node.get_health()["leader"])[:2]
+        size = (leader.data_directory / "raft/log").stat().st_size
+        resource.prlimit(leader.pid, resource.RLIMIT_FSIZE, (size, size))
+        task = TASK | {"accelerator_slots": 0, "memory_mib": 1, "uplink_mbps": 0, "parameters": "x" * 1000}
+        task_ids = [f"write-{index}" for index in range(size // 1000 + 1)]
+        for task_id in task_ids:
+            status, answer, _ = other.send_request("POST", "/v1/tasks", task | {"id": task_id, "duration_s": 0.1})
+            self.require(status == 200 and answer["outcome"] == "placed", "operator.failed_write", answer)
+        self.require(wait_until(lambda: not leader.is_alive(), TIMEOUT_S), "operator.failed_write", "the node still runs")
+        leader.restart_process("intact")
+        self.require(wait_until(lambda: self.cluster.is_site_ready("site-1"), TIMEOUT_S), "operator.rejoin")
+        views = leader.send_request("GET", "/v1/tasks")[1]["tasks"]
+        self.require({view["id"] for view in views} == {*task_ids}, "P3.task_lost", task_ids, views)
+
+    def check_lowered_capacity(self):
+        task = TASK | {"accelerator_slots": 4, "machine": 3}
+        placed = self.call_origin("POST", "/v1/tasks", task | {"id": "kept"})
+        with edit_json(self.cluster.directory / "directory.json") as document:
+            document["sites"][0]["machines"][3]["accelerator_slots"] = 1
+        time.sleep(2)
+        answer = self.call_origin("POST", "/v1/tasks", task | {"id": "excess", "accelerator_slots": 1})
+        view = self.call_origin("GET", "/v1/tasks/kept")
+        self.require((answer["outcome"], view["state"], view["fencing_token"]) == ("refused", "running", placed["fencing_token"]),
+                     "operator.lowered_capacity", placed, answer, view)
 
     def check_corrupt_log(self):
         node = self.list_voters("site-0")[0]
@@ -98,6 +126,8 @@ def check_operations(findings, directory):
         findings.require(checker.place_remotely("durable") == placed, "api.idempotency", placed)
         checker.expect_restart("operator.city_restart", "durable", placed)
         checker.check_slow_link()
+        checker.check_failed_write()
+        checker.check_lowered_capacity()
         checker.check_corrupt_log()
         checker.check_forced_recovery()
         checker.check_site_removal()

@@ -25,25 +25,31 @@ def check_policies(checker, usage):
         check_drains(checker, calls)
 
 
+def strip_origin(task_id):
+    return task_id.rpartition("/")[2]
+
+
 def check_admissions(checker, site):
     """Replays the ledger against fractions of the declared capacity. The site's own test is stricter."""
     city, live, used, hosted = checker.record.city, {}, collections.Counter(), collections.Counter()
     policy = city.sites[site]
     for preceding, line in itertools.pairwise([{}, *checker.record.ledgers[site]]):
-        task, previous = checker.tasks[line["task"]], live.pop(line["id"], None)
+        task, previous = checker.tasks.get(line["task"]), live.pop(line["id"], None)
         # A move between machines of one site is no admission. It releases and commits in one step, after a hold if it drains.
+        # That hold names the site itself as its origin.
         is_relocation = (preceding.get("event"), preceding.get("task"), line["event"]) == ("release", line["task"], "commit") \
             or line.get("cause") == "drain" and any(
-                (other["task"], other["event"]) == (line["task"], "commit") and other["machine"] is not None for other in live.values())
+                (strip_origin(other["task"]), other["event"]) == (strip_origin(line["task"]), "commit")
+                and other["machine"] is not None for other in live.values())
         if line["event"] != "release":
             live[line["id"]] = line
         change = {resource: live.get(line["id"], {}).get(resource, 0) - (previous or {}).get(resource, 0)
                   for resource in RESOURCES}
         used.update(change)
-        hosted.update(change if task["site"] != site else {})
+        hosted.update(change if line["origin"] != site else {})
         if previous or is_relocation or line["machine"] is None or not line.get("cause"):
             continue
-        limits = {"policy.reserve": (used, city.get_usable_fraction(site, task["priority"]))}
+        limits = {"policy.reserve": (used, city.get_usable_fraction(site, task.get("priority", 5)))}
         if task["site"] != site:
             limits["policy.hosting_cap"] = hosted, policy.get("hosting_fraction", 1)
         if line["cause"] in WATERMARKS_BY_CAUSE:
@@ -55,7 +61,7 @@ def check_admissions(checker, site):
             limits["policy.watermark"] = used - released, policy.get(WATERMARKS_BY_CAUSE[line["cause"]], 1)
         for rule, (amounts, fraction) in limits.items():
             # A return adds no uplink if the task's forwarding took as much.
-            is_neutral = (rule, line["cause"]) == ("policy.watermark", "return") and task["forwarding_mbps"] >= line["uplink_mbps"]
+            is_neutral = (rule, line["cause"]) == ("policy.watermark", "return") and task.get("forwarding_mbps", 0) >= line["uplink_mbps"]
             if fraction < 1:
                 checker.require(all(amounts[resource] <= fraction * city.get_limit(site, None, resource) + 1e-6
                                     for resource in (RESOURCES[:2] if is_neutral else RESOURCES) if line[resource]),

@@ -63,7 +63,9 @@ def check_succession(checker, reports):
                         "process.checkpoint_invented", earlier, later)
         sites = {later["origin"], *(run.site for run in checker.executions[later["task"]]
                                     if earlier["fencing_token"] <= run.fencing_token <= later["fencing_token"])}
-        if (later["start_us"] < checker.record.summary["end_us"]
-                and not checker.record.describe_faults(earlier["end_us"], later["start_us"], sites)):
+        faults = checker.record.describe_faults(earlier["end_us"], later["start_us"], sites)
+        # SIGTERM to one node keeps the last checkpoint.
+        if later["start_us"] < checker.record.summary["end_us"] and all(
+                fault.startswith(("terminate leader", "terminate any")) for fault in faults):
             # SIGKILL can fall between a report and its checkpoint.
             checker.require(checkpoint >= earlier["last_count"] - 1, "process.checkpoint_lost", earlier, later)

@@ -86,7 +86,8 @@ def run_session(options):
                     time.sleep(WARM_UP_S)
                     for node in cluster.nodes:
                         node.save_stale_disk()
-                    futures += [pool.submit(injector.inject_until, stopped) for _ in range(options.concurrent_faults)]
+                    futures += [pool.submit(injector.inject_until, stopped, driver.wait_for_peak)
+                                for _ in range(options.concurrent_faults)]
                     time.sleep(options.duration_s)
                 finally:
                     stopped.set()

@@ -6,11 +6,13 @@ import json
 
 import node_checks
 from city import RESOURCES, City
+from conflict_checks import INEFFECTIVE_STATUSES, check_conflicts
 from event_checks import REQUEST_CAUSES, check_events, get_cause, parse_time_us
 from policy_checks import check_policies
 from process_checks import check_processes
 from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles, group_by,
                      read_directory, read_json_lines)
+from recovery_checks import check_recoveries
 
 ANSWER_KEYS = {"placed": {"started", "site", "machine", "fencing_token", "rtt_ms", "round_count"},
                "refused": {"reason", "candidates"}, "unknown": set()}
@@ -19,6 +21,8 @@ REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "
 ENDED_STATES = ("completed", "cancelled")
 # A fault can cause a move for this long after it ends: leases run out, and pending tasks wait for capacity.
 FAULT_EFFECT_US = 8 * SECOND_US
+# Nodes load changed files within this time.
+RELOAD_DELAY_US = 2 * SECOND_US
 # As in task.py.
 FINAL_COUNT = 100
 
@@ -29,6 +33,24 @@ def list_answers(call):
 
 def is_definite(call):
     return call["status"] not in (503, None) and all(answer.get("outcome") != "unknown" for answer in list_answers(call))
+
+
+def qualify_names(value, origin=None):
+    """Prefixes each task id and idempotency key in value with its origin, since they are unique only there."""
+    if isinstance(value, dict):
+        origin = value.get("origin", origin)
+        for field in ("task", "id", "key"):
+            if str(value.get(field)).startswith(("task-", "key-")):
+                value[field] = f"{origin}/{value[field]}"
+    for child in value.values() if isinstance(value, dict) else value:
+        if isinstance(child, (dict, list)):
+            qualify_names(child, origin)
+
+
+def list_definite_statuses(call):
+    if call["op"] in INEFFECTIVE_STATUSES:
+        return [INEFFECTIVE_STATUSES[call["op"]]]
+    return [200, 409] if call["op"] == "submit" else [200, 404] if "task" in call else [200]
 
 
 class SessionRecord:
@@ -43,6 +65,11 @@ class SessionRecord:
         self.replicas = {
             site: group_by(itertools.chain(*read_directory(directory / "cluster/record/replicas" / site).values()),
                            lambda line: line["log_index"]) for site in self.city.machines}
+        for row in self.calls + self.streams:
+            qualify_names(row, row["site"])
+        qualify_names([self.reports, self.execution_files, self.replicas])
+        self.logs = {path: path.read_text(errors="replace") for path in directory.glob("cluster/nodes/*/*.log")}
+        self.token = (directory / "cluster/api-token").read_text().strip()
         self.ledgers = {site: [min(copies[index], key=lambda line: line["time_us"]) for index in sorted(copies)]
                         for site, copies in self.replicas.items()}
 
@@ -53,6 +80,10 @@ class SessionRecord:
     def find_faults(self, start_us, end_us, site=None):
         return [fault for fault in self.faults
                 if fault["start_us"] <= end_us and start_us <= fault["end_us"] and site in (None, fault["site"])]
+
+    def find_slow_links(self, start_us, end_us, *pair):
+        return [fault for first, second in (pair, pair[::-1]) for fault in self.find_faults(start_us, end_us, first)
+                if fault["action"] == "slow_link" and second in fault["others"]]
 
     def lacked_quorum(self, site, start_us, end_us):
         return any(len(fault["nodes"]) > 1 for fault in self.find_faults(start_us, end_us, site))
@@ -65,7 +96,8 @@ class SessionRecord:
         return [f"{fault['action']} {fault['target']} {fault['site']}{fault['nodes']} {fault['disk'] or ''} "
                 + "/".join(f"{(fault[key] - start_us) / SECOND_US:+.2f}" for key in ("start_us", "undone_us", "end_us"))
                 for fault in self.find_faults(start_us - FAULT_EFFECT_US, end_us)
-                if fault["site"] in sites or fault["action"] == "partition"]
+                if fault["site"] in sites or fault["action"] == "partition"
+                or fault["action"] == "reload" and start_us <= fault["start_us"] + RELOAD_DELAY_US]
 
     def get_stall_us(self, start_us, end_us):
         return max((sample["stall_ms"] * 1000 for sample in self.stalls
@@ -80,7 +112,7 @@ class SessionChecker:
         self.record, self.findings, self.require = record, findings, findings.require
         self.executions = build_executions(record.execution_files)
         self.tasks = {call["task"]: call["body"] | {"site": call["site"]}
-                      for call in record.calls if call["op"] == "submit"}
+                      for call in record.calls if call["op"] in ("submit", *INEFFECTIVE_STATUSES)}
         self.calls_by_key = group_by((call for call in record.calls if "key" in call), lambda call: call["key"])
         self.successes = group_by((call for call in record.calls if call["status"] == 200), lambda call: call["op"])
         self.decisions = group_by(self._collect_decisions(), lambda decision: decision["task"])
@@ -96,6 +128,7 @@ class SessionChecker:
         usage = node_checks.compute_usage(record.city, self.tasks, commits, record.summary["end_us"])
         check_events(self)
         check_policies(self, usage)
+        check_conflicts(self)
         if record.has_processes:
             check_processes(self, commits)
         self._check_nodes()
@@ -103,6 +136,8 @@ class SessionChecker:
         for decision in itertools.chain(*self.decisions.values()):
             self._check_decision(decision)
         self._check_moves()
+        check_recoveries(self, commits)
+        self._check_slow_links()
         self._check_reads()
         self._check_capacity_views()
         for call in self.successes["tasks"]:
@@ -115,6 +150,10 @@ class SessionChecker:
                                       if event["type"] == "placed"),
             host_stall_ms=compute_percentiles(sample["stall_ms"] for sample in record.stalls),
             max_load_average=round(max(sample["load_average"] for sample in record.stalls)))
+
+    def list_placed_submissions(self, task):
+        return [decision for decision in self.decisions[task]
+                if (decision["op"], decision["answer"]["outcome"]) == ("submit", "placed")]
 
     def _collect_decisions(self):
         """Yields the first definite answer for each key and task, and requires every duplicate to equal it."""
@@ -140,6 +179,10 @@ class SessionChecker:
         self.require(not self.record.summary["exited_nodes"], "node.exited", self.record.summary["exited_nodes"])
         for fault in self.record.faults:
             self.require(fault["recovered"], "node.recovery", fault)
+        for path, text in self.record.logs.items():
+            errors = [line for line in text.splitlines() if '"stack_trace"' in line or '"level":"ERROR"' in line]
+            self.require(not errors, "node.logged_error", path, *errors[:1])
+            self.require(self.record.token not in text, "node.logged_token", path)
         for site, changes in self.record.replicas.items():
             for copies in changes.values():
                 self.require(all(copy | {"time_us": 0} == copies[0] | {"time_us": 0} for copy in copies),
@@ -149,14 +192,16 @@ class SessionChecker:
         record, waits_ms = self.record, []
         for call in record.calls:
             interval = call["sent_us"], call["answered_us"]
-            allowed = (200, 503, None, 404) if "task" in call and call["op"] != "submit" else (200, 503, None)
-            self.require(call["status"] in allowed, "api.status", call)
+            self.require(call["status"] in (503, None, *list_definite_statuses(call)), "api.status", call)
+            if "disconnect_after_s" in call and call["status"] is None:
+                continue
             hits = {fault["action"] for fault in record.find_faults(*interval, call["site"])
                     if call["node"] in fault["nodes"]}
-            stall_us, wait_us = record.get_stall_us(*interval), interval[1] - interval[0]
+            stall_us, wait_us = record.get_stall_us(*interval), interval[1] - interval[0] + call.get("age_ms", 0) * 1000
             evidence = f"wait_us={wait_us} stall_us={stall_us:.0f}", record.describe_faults(*interval, [call["site"]]), call
             if not hits and not record.lacked_quorum(call["site"], *interval):
-                self.require(is_definite(call), "P4.definite_answer", *evidence)
+                self.require(is_definite(call), "P4.definite_answer", *evidence,
+                             excuse="age_ms" in call and evidence[1] and "a failover late in the request")
             if "key" in call and hits <= {"isolate"}:
                 waits_ms.append(wait_us / 1000)
                 self.require(wait_us <= ANSWER_DEADLINE_US, "P4.deadline", *evidence,
@@ -168,7 +213,9 @@ class SessionChecker:
         self.require(ANSWER_KEYS[answer["outcome"]] <= answer.keys(), "format.answer", decision)
         if answer["outcome"] == "refused":
             self.require(answer["reason"] in REFUSAL_REASONS, "format.answer", decision)
-            self.require(decision["op"] != "submit" or not runs, "P4.refused_submission_ran", decision, runs)
+            if decision["op"] == "submit":
+                self.require(not runs or any(other["sent_us"] <= runs[0].start_us for other in self.list_placed_submissions(task["id"])),
+                             "P4.refused_submission_ran", decision, runs)
             self._check_refusal_reason(decision, task)
             return
         rtt_ms = self.record.city.get_mean_rtt_ms(task["site"], answer["site"])
@@ -202,9 +249,14 @@ class SessionChecker:
                       and sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2]
         if decision["op"] == "submit" and task.keys() & {"host", "machine"}:
             near_sites = [site for site in near_sites if site == task.get("host")]
+        near_sites = [site for site in near_sites
+                      if not self.record.find_slow_links(decision["sent_us"] - FAULT_EFFECT_US, decision["answered_us"], task["site"], site)]
         if answer["reason"] == "no_site_within_limit":
             # One near site may be the task's current host.
             self.require(len(near_sites) < 2, "api.reason.no_site_within_limit", near_sites, faults, answer)
+        elif answer["reason"] == "site_unreachable":
+            self.require(self.record.describe_faults(decision["sent_us"], decision["answered_us"], city.sites),
+                         "api.reason.site_unreachable", decision)
         elif answer["reason"] == "no_capacity":
             self.require(not any(candidate["site"] in near_sites and candidate["reason"] in ("no_reply", "not_asked")
                                  for candidate in answer["candidates"]), "api.reason.no_capacity", near_sites, faults, answer)
@@ -213,7 +265,6 @@ class SessionChecker:
                          "api.reason.unmeasured_candidate", faults, answer)
 
     def _check_moves(self):
-        recoveries_ms = collections.defaultdict(list)
         for task_id, task in self.tasks.items():
             runs = self.executions[task_id]
             tokens = {decision["answer"].get("fencing_token") for decision in self.decisions[task_id]}
@@ -234,16 +285,17 @@ class SessionChecker:
                                    and event["site"] == later.site and earlier.start_us <= parse_time_us(event) <= later.start_us
                                    for event in self.events[task_id]) and "high_watermark" in self.record.city.sites[earlier.site]
                 self.require(earlier.site == later.site or faults or is_automatic, "P4.unacknowledged_move", earlier, later)
-                for fault in self.record.find_faults(earlier.end_us, earlier.end_us + SECOND_US // 4, earlier.site):
-                    is_machine = len(fault["nodes"]) == 1
-                    if earlier.stop_reason is None and (is_machine or earlier.site != task["site"]):
-                        name, limit_s = ("machine_loss", 4) if is_machine else ("host_site_loss", 6)
-                        elapsed_us = later.start_us - fault["start_us"]
-                        recoveries_ms[name].append(elapsed_us / 1000)
-                        self.require(elapsed_us <= limit_s * SECOND_US, f"recovery.{name}", elapsed_us, task["site"],
-                                     earlier, later, faults, excuse="promised only with free capacity and one fault")
-        self.findings.figures["recovery_ms"] = {
-            name: compute_percentiles(values) for name, values in recoveries_ms.items()}
+
+    def _check_slow_links(self):
+        """Requires that a move which began and ended while its link was slow has a limit that allows it."""
+        for event in itertools.chain(*self.events.values()):
+            if event["type"] == "placed":
+                task, end_us = self.tasks[event["task"]], parse_time_us(event)
+                start_us = end_us - event["move"]["decision_ms"] * 1000
+                faults = self.record.find_slow_links(start_us, end_us, task["site"], event["site"])
+                if any(fault["in_force_us"][0] < start_us and end_us < fault["in_force_us"][1] for fault in faults):
+                    self.require(min(fault["rtt_ms"] for fault in faults) <= task["latency_limit_ms"],
+                                 "P4.latency_on_slow_link", event, faults)
 
     def _check_reads(self):
         """Requires each read and cancel to reflect every answer that arrived before it was sent."""
@@ -290,11 +342,9 @@ class SessionChecker:
             if task["site"] != call["site"]:
                 continue
             view, runs = views.get(task_id, {"state": None}), self.executions[task_id]
-            for decision in self.decisions[task_id]:
-                if decision["op"] == "submit":
-                    is_placed = decision["answer"]["outcome"] == "placed"
-                    self.require(is_placed == (task_id in views), "P3.task_lost" if is_placed else "api.refusal_left_task",
-                                 decision, view)
+            is_placed = bool(self.list_placed_submissions(task_id))
+            self.require(is_placed == (task_id in views), "P3.task_lost" if is_placed else "api.refusal_left_task",
+                         self.decisions[task_id], view)
             active = [(run.site, run.machine, run.fencing_token) for run in runs
                       if run.start_us <= call["answered_us"] and call["sent_us"] - SECOND_US // 4 <= run.end_us]
             if view["state"] == "running":

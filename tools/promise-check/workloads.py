@@ -9,8 +9,9 @@ import random as random_module
 import time
 import types
 
-from load import LoadDriver, describe_call
+from load import CALL_TIMEOUT_S, LoadDriver, describe_call
 from records import read_clock_us
+from surge import SurgeDriver
 
 DISTRICTS = [f"district-{index}" for index in range(3)]
 WAVE_PERIOD_S = 15
@@ -54,9 +55,9 @@ class PolicyDriver(LoadDriver):
         wave_index = int((time.monotonic() - self.start_time) / WAVE_PERIOD_S)
         return self.random.choice(sites[wave_index % 3::3] if self.random.random() < 0.75 else sites)
 
-    def _generate_task(self):
+    def _generate_task(self, site):
         choose = self.random.choice
-        task = super()._generate_task() | {"duration_s": 3600 if self.random.random() < 0.07 else choose((1, 3, 6, 9, 12))}
+        task = super()._generate_task(site) | {"duration_s": 3600 if self.random.random() < 0.07 else choose((1, 3, 6, 9, 12))}
         if self.random.random() < 0.3:
             task["allowed_districts"] = self.random.sample(DISTRICTS, choose((1, 2, 2)))
         elif self.random.random() < 0.05:
@@ -131,7 +132,7 @@ async def retry_request(nodes, request, delay_s):
     for node in nodes:
         sent_us = read_clock_us()
         try:
-            status, answer = await asyncio.wait_for(post_request(node, request), 4)
+            status, answer = await asyncio.wait_for(post_request(node, request), CALL_TIMEOUT_S)
         except (OSError, EOFError, asyncio.TimeoutError) as error:
             status, answer = None, repr(error)
         calls.append(describe_call(node, request, sent_us, status, answer))
@@ -153,4 +154,4 @@ async def post_request(node, request):
         writer.close()
 
 
-WORKLOADS = {"requests": LoadDriver, "policy": PolicyDriver, "flood": FloodDriver}
+WORKLOADS = {"requests": LoadDriver, "policy": PolicyDriver, "flood": FloodDriver, "surge": SurgeDriver}
