@@ -61,7 +61,6 @@ public final class NodeServer {
     private final NettyEventLoop loop;
 
     private final Transport transport;
-    private final Channel peerListener;
 
     private final DataDirectory dataDirectory;
     private final Node node;
@@ -81,10 +80,10 @@ public final class NodeServer {
         systemd = new SystemdNotifier(loop, System.getenv());
         transport = new Transport(
                 id, config.peers(), loop, loaded.tls(), createEmulator(), new RateLimitedLog(loop, LOG::warn));
-        peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
+        Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
         apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
-        // Bound again after the warm-up. Until then a client is refused and can fail over, instead of waiting for
-        // seconds.
+        // Bound again after the warm-up. Until then clients and peers are refused, instead of waiting for a timeout.
+        var _ = peerListener.close().awaitUninterruptibly();
         var _ = apiListener.close().awaitUninterruptibly();
 
         dataDirectory = new DataDirectory(config.resolvePath(config.declared().dataDirectory()), id);
@@ -112,6 +111,7 @@ public final class NodeServer {
     public void start() {
         var _ = ProtocolWarmUp.exerciseProtocol(config.settings().policy());
         new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
+        Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
         apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
         loop.execute(() -> {

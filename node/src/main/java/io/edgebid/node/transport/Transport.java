@@ -74,7 +74,7 @@ public final class Transport implements Network {
     }
 
     /**
-     * Binds {@code address} as {@link NettyEventLoop#bindListener} does. Called once, before any other method.
+     * Binds {@code address} as {@link NettyEventLoop#bindListener} does. Called before any other method.
      *
      * @param frameReceiver gets each frame with the node that its connection's certificate names
      */
