@@ -20,6 +20,10 @@ final class GroupIndex<G, K, V> {
         }
     }
 
+    void copyRowsFrom(GroupIndex<G, K, V> source) {
+        source.groups.forEach((group, rows) -> groups.put(group, new LinkedHashMap<>(rows)));
+    }
+
     int countRows(G group) {
         return groups.getOrDefault(group, Map.of()).size();
     }

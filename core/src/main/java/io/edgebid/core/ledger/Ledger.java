@@ -81,15 +81,19 @@ public final class Ledger {
     /** Returns an independent ledger with the same rows and times and the capacity of {@code site}, which reports no changes. */
     public Ledger copy(Site site) {
         Ledger copy = new Ledger(site, describeCounters().build(), _ -> {});
-        export((record, timeNanos) -> copy.apply(record.build(), timeNanos));
+        copy.tasks.copyRowsFrom(tasks);
+        copy.outcomes.copyRowsFrom(outcomes);
+        exportSmallerTables((record, timeNanos) -> copy.apply(record.build(), timeNanos));
         copy.loading = false;
         return copy;
     }
 
-    public LedgerSnapshot takeSnapshot() {
-        LedgerSnapshot.Builder snapshot = describeCounters();
-        export((record, _) -> snapshot.addRecords(record));
-        return snapshot.build();
+    /** Passes a snapshot's records to {@code recordConsumer}, and returns its other fields. */
+    public LedgerSnapshot exportSnapshot(Consumer<LedgerRecord.Builder> recordConsumer) {
+        tasks.export(recordConsumer);
+        outcomes.export(recordConsumer);
+        exportSmallerTables((record, _) -> recordConsumer.accept(record));
+        return describeCounters().build();
     }
 
     public void startTerm(long newGroupEpoch) {
@@ -209,10 +213,8 @@ public final class Ledger {
                 .setEpochFloor(tasks.getEpochFloor());
     }
 
-    private void export(RecordSink sink) {
+    private void exportSmallerTables(RecordSink sink) {
         reservations.export(sink);
-        tasks.export(sink);
-        outcomes.export(sink);
         events.export(sink);
         Consumer<LedgerRecord.Builder> untimed = record -> sink.accept(record, Timing.NEVER);
         untimed.accept(LedgerRecord.newBuilder().setPutDrainState(capacity.getDrainState()));

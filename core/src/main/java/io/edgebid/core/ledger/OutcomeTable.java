@@ -4,6 +4,7 @@ import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.StoredOutcome;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replies given to clients, by idempotency key, oldest first. */
@@ -42,10 +43,15 @@ public final class OutcomeTable {
         }
     }
 
-    void export(Ledger.RecordSink sink) {
+    void export(Consumer<LedgerRecord.Builder> recordConsumer) {
         for (Row row : rows.values()) {
-            sink.accept(LedgerRecord.newBuilder().setPutOutcome(row.outcome()), row.timeNanos());
+            recordConsumer.accept(LedgerRecord.newBuilder().setPutOutcome(row.outcome()));
         }
+    }
+
+    void copyRowsFrom(OutcomeTable source) {
+        rows.putAll(source.rows);
+        sizeBytes = source.sizeBytes;
     }
 
     private static int estimateSize(StoredOutcome outcome) {

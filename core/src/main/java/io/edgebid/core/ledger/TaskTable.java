@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -154,15 +155,27 @@ public final class TaskTable {
         epochFloor = Math.max(epochFloor, task.getEpoch());
     }
 
-    void export(Ledger.RecordSink sink) {
+    /** Ended tasks come first, in the order in which they expire. */
+    void export(Consumer<LedgerRecord.Builder> recordConsumer) {
         releaseNanos.forEach(
-                (taskId, nanos) -> sink.accept(LedgerRecord.newBuilder().setPutTask(byId.get(taskId)), nanos));
-        for (String taskId : sortedIds) {
+                (taskId, _) -> recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(getById(taskId))));
+        byId.forEach((taskId, task) -> {
             if (!releaseNanos.containsKey(taskId)) {
-                TaskRecord task = getById(taskId);
-                sink.accept(LedgerRecord.newBuilder().setPutTask(task), getMoveNanos(task));
+                recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(task));
             }
-        }
+        });
+    }
+
+    /** Fills this empty table without reading any row, which would miss the processor's cache several times. */
+    void copyRowsFrom(TaskTable source) {
+        byId.putAll(source.byId);
+        sortedIds.addAll(source.sortedIds);
+        byHost.copyRowsFrom(source.byHost);
+        pending.putAll(source.pending);
+        releaseNanos.putAll(source.releaseNanos);
+        moveNanos.putAll(source.moveNanos);
+        minLimitMsByHost.putAll(source.minLimitMsByHost);
+        sizeBytes = source.sizeBytes;
     }
 
     private TaskRecord getById(String taskId) {

@@ -23,6 +23,7 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.Tombstone;
 import io.edgebid.core.proto.WorkerRecord;
 import java.util.ArrayList;
@@ -86,10 +87,31 @@ class LedgerTest {
         ledger.apply(LedgerRecord.newBuilder().setPutReservation(hold).build(), 500);
 
         assertThat(ledger.copy(SITE).getReservations().getExpiryNanos(hold)).isEqualTo(500 + Timing.HOLD_TIMEOUT);
-        assertThat(Ledger.restore(SITE, ledger.takeSnapshot(), 600, _ -> {})
+        assertThat(Ledger.restore(SITE, takeSnapshot(), 600, _ -> {})
                         .getReservations()
                         .getExpiryNanos(hold))
                 .isNegative();
+    }
+
+    @Test
+    void copyHasEveryFieldOfTheTaskAndOutcomeTables() {
+        TaskRecord placed = putPlacedTask("moved", "b", 20);
+        TaskRecord.Builder ended = TaskRecord.newBuilder().setState(TaskState.TASK_STATE_COMPLETED);
+        Stream.of(
+                        LedgerRecord.newBuilder().setPutTask(placed.toBuilder().setEpoch(2)),
+                        LedgerRecord.newBuilder().setPutTask(TaskRecord.getDefaultInstance()),
+                        LedgerRecord.newBuilder()
+                                .setPutTask(ended.setSpec(TaskSpec.newBuilder().setId("ended"))),
+                        LedgerRecord.newBuilder().setPutOutcome(StoredOutcome.getDefaultInstance()))
+                .forEach(record -> ledger.apply(record.build(), 5));
+
+        Ledger copy = ledger.copy(SITE);
+
+        assertThat(List.of(copy.getTasks(), copy.getOutcomes()))
+                .usingRecursiveComparison()
+                .isEqualTo(List.of(ledger.getTasks(), ledger.getOutcomes()));
+        copy.apply(LedgerRecord.newBuilder().setRemoveTaskId("moved").build(), 6);
+        assertThat(ledger.getTasks().listPlacedAt("b")).hasSize(1);
     }
 
     @Test
@@ -125,7 +147,7 @@ class LedgerTest {
                 .forEach(record -> ledger.apply(record.build(), 0));
         changes.clear();
 
-        Ledger restored = Ledger.restore(SITE, ledger.takeSnapshot(), 0, changes::add);
+        Ledger restored = Ledger.restore(SITE, takeSnapshot(), 0, changes::add);
 
         assertThat(changes).isEmpty();
         assertThat(restored.getTerm()).isEqualTo(1);
@@ -216,5 +238,10 @@ class LedgerTest {
                         .setAcceleratorSlots(slots)
                         .setMemoryMib(memoryMib)
                         .setUplinkMbps(uplinkMbps));
+    }
+
+    private LedgerSnapshot takeSnapshot() {
+        LedgerSnapshot.Builder snapshot = LedgerSnapshot.newBuilder();
+        return snapshot.mergeFrom(ledger.exportSnapshot(snapshot::addRecords)).build();
     }
 }

@@ -35,6 +35,7 @@ final class LedgerReplica implements Replica {
     private final Runnable onLost;
     private final Queue<DeferredEntry> deferredEntries = new ArrayDeque<>();
     private final IdentityHashMap<ByteString, LedgerBatch> ownBatchesByEntry = new IdentityHashMap<>();
+    private final SnapshotEncoder snapshotEncoder = new SnapshotEncoder();
     private int deferredBytes;
     private boolean leading;
     private Ledger ledger;
@@ -105,7 +106,7 @@ final class LedgerReplica implements Replica {
 
     @Override
     public ByteString takeSnapshot() {
-        return getLedger().takeSnapshot().toByteString();
+        return snapshotEncoder.encodeSnapshot(getLedger());
     }
 
     @Override
