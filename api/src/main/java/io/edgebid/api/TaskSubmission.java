@@ -64,34 +64,4 @@ public record TaskSubmission(
             ApiLimits.checkName("host", host);
         }
     }
-
-    /** Creates a submission that any site may take. */
-    public TaskSubmission(
-            String id,
-            TaskKind kind,
-            String model,
-            int acceleratorSlots,
-            int memoryMib,
-            int uplinkMbps,
-            double latencyLimitMs,
-            double durationS,
-            @Nullable Integer priority,
-            @Nullable Integer forwardingMbps,
-            @Nullable Integer machine) {
-        this(
-                id,
-                kind,
-                model,
-                acceleratorSlots,
-                memoryMib,
-                uplinkMbps,
-                latencyLimitMs,
-                durationS,
-                priority,
-                forwardingMbps,
-                machine,
-                null,
-                null,
-                null);
-    }
 }

@@ -76,8 +76,8 @@ class SecuredCityTest {
         client = new SiteClient(transport, operator);
         client.openConnections(4).join();
         for (int index = 0; index < TASK_COUNT; index++) {
-            TaskSubmission task =
-                    new TaskSubmission("t" + index, TaskKind.CAMERA, "m", 1, 512, 1, 5_000, 3_600, null, null, null);
+            TaskSubmission task = new TaskSubmission(
+                    "t" + index, TaskKind.CAMERA, "m", 1, 512, 1, 5_000, 3_600, null, null, null, null, null, null);
             assertThat(client.submitTask(task).join().site()).isEqualTo("a");
         }
     }
@@ -129,7 +129,7 @@ class SecuredCityTest {
             }
         } while (!answers.getLast().isDone());
 
-        // The client gives up after 2 s, so a late answer would be unknown.
+        // The client times out after 2 s, so a late answer would be unknown.
         assertThat(answers).map(CompletableFuture::join).allMatch(answer -> answer.outcome() == Outcome.PLACED);
         assertThat(new SiteClient(transport, reader).listTasks().join())
                 .hasSize(TASK_COUNT)

@@ -80,6 +80,9 @@ public final class DemoActions {
                     TASK_DURATION_S,
                     TASK_PRIORITY,
                     null,
+                    null,
+                    null,
+                    null,
                     null);
             CompletableFuture.delayedExecutor(BURST_MS * index / taskCount, TimeUnit.MILLISECONDS)
                     .execute(() -> {

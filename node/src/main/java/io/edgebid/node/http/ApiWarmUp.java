@@ -45,7 +45,8 @@ final class ApiWarmUp implements NodeService {
     static void exerciseRequestPath() {
         EmbeddedChannel channel = new EmbeddedChannel(
                 new ApiServer(TokenFile.ofOperator("token"), new ApiWarmUp(), ApiServer.Limits.DEFAULT));
-        TaskSubmission task = new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1, 1, 1, 1, 1);
+        TaskSubmission task =
+                new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1, 1, 1, 1, 1, null, null, null);
         String submission = Json.toText(task);
         sendRequest(channel, "POST /v1/shed", "{\"task_count\":2}", 200);
         sendRequest(channel, "DELETE /v1/tasks/task", "", 200);
