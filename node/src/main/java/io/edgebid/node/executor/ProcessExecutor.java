@@ -80,7 +80,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
         // Read in this order, a pause between the two readings only makes deadlines earlier.
-        this.clockOffsetNanos = WatchdogMain.readBootNanos() - loop.nanoTime();
+        this.clockOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
         directories.checkCommands(config.models().values());
         try {
             ChildProcesses.requireKernelSupport();

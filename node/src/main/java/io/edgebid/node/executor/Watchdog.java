@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps a {@link WatchdogMain} process running, with its timer at the earliest deadline of any task process. */
 final class Watchdog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
-    /** The timer is always set, so a paused watchdog process dies instead of blocking {@link #armTimer} for good. */
+    /** The timer is always set, so a paused watchdog process dies instead of blocking {@link #armTimer} indefinitely. */
     private static final long IDLE_TIMEOUT = Timing.WORKER_LEASE;
 
     private final List<Path> hiddenDirectories;
@@ -36,7 +36,7 @@ final class Watchdog implements AutoCloseable {
         renewer.start();
     }
 
-    /** Does not block. {@code deadlineNanos} is on the clock of {@link WatchdogMain#readBootNanos}. */
+    /** Does not block. {@code deadlineNanos} is on the clock of {@link KillTimer#readBootNanos}. */
     void setDeadline(TaskProcess task, long deadlineNanos) {
         if (!Long.valueOf(deadlineNanos).equals(deadlines.put(task, deadlineNanos))) {
             LockSupport.unpark(renewer);
@@ -72,8 +72,7 @@ final class Watchdog implements AutoCloseable {
     private long sendDeadline(Process process) throws IOException {
         try {
             DataOutputStream requests = new DataOutputStream(process.getOutputStream());
-            requests.writeLong(
-                    deadlines.values().stream().reduce(WatchdogMain.readBootNanos() + IDLE_TIMEOUT, Math::min));
+            requests.writeLong(deadlines.values().stream().reduce(KillTimer.readBootNanos() + IDLE_TIMEOUT, Math::min));
             requests.flush();
             return new DataInputStream(process.getInputStream()).readLong();
         } catch (IOException e) {
