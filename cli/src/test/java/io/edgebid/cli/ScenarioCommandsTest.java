@@ -13,8 +13,10 @@ import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,28 @@ class ScenarioCommandsTest {
         Scenario scenario = Scenario.read(directory);
         assertThat(scenario.city().links()).hasSize(12);
         assertThat(scenario.timedEvents()).hasSize(300).allMatch(event -> event.atMs() < 200);
+    }
+
+    @Test
+    void namesTheLineOfAnInvalidExecutorValue() throws IOException {
+        runCommand("scenario", "generate", "--shape=small", "--output=" + directory);
+        Path executorFile = Files.writeString(directory.resolve("executor.json"), """
+                {
+                  "first_port": 80,
+                  "models": {"*": {"command": ["true"]}}
+                }
+                """);
+
+        int exitCode = runCommand(
+                "cluster",
+                "init",
+                "--city=" + directory.resolve("city.json"),
+                "--dir=" + directory.resolve("city"),
+                "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+                "--process-executor=" + executorFile);
+
+        assertThat(exitCode).isEqualTo(ExitCodes.INVALID_INPUT);
+        assertThat(output.toString()).contains("executor.json, line 2: first_port must be");
     }
 
     @Test

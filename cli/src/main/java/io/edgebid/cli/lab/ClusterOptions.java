@@ -1,6 +1,6 @@
 package io.edgebid.cli.lab;
 
-import io.edgebid.api.json.JsonFiles;
+import io.edgebid.api.json.VersionedFiles;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.cluster.ClusterSpec;
 import io.edgebid.lab.scenario.City;
@@ -32,7 +32,7 @@ final class ClusterOptions {
     ClusterSpec createSpec(City city) {
         ProcessExecutorConfig executor = executorFile == null
                 ? null
-                : JsonFiles.read(executorFile, ProcessExecutorConfig.class)
+                : VersionedFiles.readUnversioned(executorFile, ProcessExecutorConfig.class)
                         .resolveWorkingDirectory(executorFile.resolveSibling(""));
         return new ClusterSpec(city, city.toDirectory(processesPerSite), negotiation.toOverrides(), executor);
     }
