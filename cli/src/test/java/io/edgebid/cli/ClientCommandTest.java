@@ -189,6 +189,15 @@ class ClientCommandTest implements NodeService {
         assertThat(requests.getFirst().getRemoveSiteId()).isEqualTo("stopped");
     }
 
+    @Test
+    void sendsRemovalToEveryOtherSiteAndNamesTheUnavailableOnes() {
+        reply.setSite(SiteView.newBuilder().setId("a"));
+        assertThat(runCommand("site remove stopped --force --dir DIR")).isZero();
+        assertThat(runCommand("site remove a --force --json --dir DIR")).isEqualTo(1);
+        assertThat(requests).map(ClientRequest::getRemoveSiteId).containsExactly("stopped");
+        assertThat(output.toString()).contains("\"unavailable\":{\"stopped\":");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "site recover --dir DIR --site a, can run twice",

@@ -1,16 +1,11 @@
 package io.edgebid.cli.site;
 
 import io.edgebid.api.RecoveryAnswer;
-import io.edgebid.api.SiteStatus;
 import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;
-import io.edgebid.client.SiteClient;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -74,30 +69,14 @@ public final class SiteCommand {
         protected int runCommand(ClientTransport transport) throws IOException {
             requireConfirmation(force, RISK);
             if (siteOptions.findCity() != null) {
-                return tellAllSites(transport);
+                List<SiteAccess> otherSites = siteOptions.listSites().stream()
+                        .filter(site -> !stoppedSite.equals(site.site()))
+                        .toList();
+                return CityStatus.querySites(transport, otherSites, client -> client.removeSite(stoppedSite))
+                        .printResult(outputOptions);
             }
             printResult(connectToSite(transport).removeSite(stoppedSite).join(), ResultFormatter::formatSite);
             return ExitCodes.SUCCESS;
-        }
-
-        private int tellAllSites(ClientTransport transport) throws IOException {
-            List<SiteAccess> sites = siteOptions.listSites().stream()
-                    .filter(site -> !stoppedSite.equals(site.site()))
-                    .toList();
-            List<SiteStatus> statuses = new ArrayList<>();
-            for (SiteAccess site : sites) {
-                SiteClient client = new SiteClient(transport, site);
-                try {
-                    statuses.add(client.getHealth()
-                            .thenCompose(_ -> client.removeSite(stoppedSite))
-                            .join());
-                } catch (CompletionException e) {
-                    printDiagnostic(site.site() + ": "
-                            + Objects.requireNonNull(e.getCause()).getMessage());
-                }
-            }
-            printResult(statuses, ResultFormatter::formatSites);
-            return statuses.size() == sites.size() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
         }
     }
 }

@@ -1,18 +1,10 @@
 package io.edgebid.cli.site;
 
-import io.edgebid.api.SiteStatus;
 import io.edgebid.api.TaskListing;
 import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
-import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,9 +32,6 @@ public final class StatusCommand extends QueryCommand {
     @Option(names = "--holds", description = "List the site's live capacity holds.")
     private boolean listsHolds;
 
-    /** The sites that answered, and the failure of each other site by id. */
-    record CityStatus(List<SiteStatus> sites, Map<String, String> unavailable) {}
-
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
         int subjectCount = (taskId == null ? 0 : 1) + (listsTasks ? 1 : 0) + (listsHolds ? 1 : 0);
@@ -50,7 +39,8 @@ public final class StatusCommand extends QueryCommand {
             throw new IllegalArgumentException("give at most one of TASK, --tasks and --holds");
         }
         if (siteOptions.findCity() != null && subjectCount == 0) {
-            return reportCity(transport);
+            return CityStatus.querySites(transport, siteOptions.listSites(), SiteClient::getSite)
+                    .printResult(outputOptions);
         }
         SiteClient client = connectToSite(transport);
         if (taskId != null) {
@@ -65,25 +55,5 @@ public final class StatusCommand extends QueryCommand {
             printResult(client.getSite().join(), ResultFormatter::formatSite);
         }
         return ExitCodes.SUCCESS;
-    }
-
-    private int reportCity(ClientTransport transport) throws IOException {
-        Map<String, CompletableFuture<SiteStatus>> queries = new TreeMap<>();
-        for (SiteAccess site : siteOptions.listSites()) {
-            SiteClient client = new SiteClient(transport, site);
-            queries.put(site.site(), client.getHealth().thenCompose(_ -> client.getSite()));
-        }
-        CityStatus status = new CityStatus(new ArrayList<>(), new TreeMap<>());
-        queries.forEach((site, query) -> {
-            try {
-                status.sites().add(query.join());
-            } catch (CompletionException _) {
-                status.unavailable()
-                        .put(site, String.valueOf(query.exceptionNow().getMessage()));
-            }
-        });
-        printResult(status, _ -> ResultFormatter.formatSites(status.sites()));
-        status.unavailable().forEach((site, failure) -> printDiagnostic(site + ": " + failure));
-        return status.unavailable().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
 }
