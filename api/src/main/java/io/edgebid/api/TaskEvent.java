@@ -23,6 +23,9 @@ public record TaskEvent(
         @Nullable Double waitMs,
         @Nullable String reason,
         @Nullable Move move) {
+    /** The cursor that precedes the oldest retained event. */
+    public static final String FIRST_CURSOR = "0";
+
     /**
      * How a placement or a refusal came about.
      *

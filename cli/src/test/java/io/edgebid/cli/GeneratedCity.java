@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import io.edgebid.api.ClientConfig;
 import io.edgebid.cli.site.SiteOptions;
 import io.edgebid.client.SiteAccess;
 import io.edgebid.install.CityDirectory;
@@ -57,7 +58,7 @@ record GeneratedCity(Path root, List<Path> configFiles) {
     }
 
     SiteAccess getAccess(String site, Role role) throws IOException {
-        return SiteOptions.readSites(getClientDirectory(role)).stream()
+        return SiteOptions.readSites(ClientConfig.read(getClientDirectory(role))).stream()
                 .filter(access -> site.equals(access.site()))
                 .findFirst()
                 .orElseThrow();

@@ -4,6 +4,7 @@ import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgebid.api.ClientConfig;
 import io.edgebid.api.Outcome;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskState;
@@ -202,7 +203,8 @@ class InstalledCityIT {
 
     private SiteClient createClient() throws IOException {
         return new SiteClient(
-                transport, SiteOptions.readSites(getClientDirectory()).getFirst());
+                transport,
+                SiteOptions.readSites(ClientConfig.read(getClientDirectory())).getFirst());
     }
 
     private Path getClientDirectory() {

@@ -150,13 +150,13 @@ public final class SiteClient {
     /** Returns every retained refusal from {@code since} to before {@code until}. A null bound is open. */
     public CompletableFuture<RefusalListing> listRefusals(@Nullable Instant since, @Nullable Instant until) {
         String bounds = (since == null ? "" : "&since=" + since) + (until == null ? "" : "&until=" + until);
-        return appendRefusalPages(new RefusalListing(new ArrayList<>(), "0", null), bounds);
+        return appendRefusalPages(new RefusalListing(new ArrayList<>(), TaskEvent.FIRST_CURSOR, null), bounds);
     }
 
     /**
      * Passes each matching event, gap and heartbeat to {@code listener}, on a thread of the transport.
      *
-     * @param cursor that of the last event already handled, "0" for the oldest retained event, or null for now
+     * @param cursor that of the last event already handled, {@link TaskEvent#FIRST_CURSOR}, or null for now
      */
     public EventSubscription followEvents(@Nullable String cursor, EventFilter filter, Consumer<TaskEvent> listener) {
         return new EventSubscription(loop, nodes, authorization, cursor, filter, listener);

@@ -48,8 +48,8 @@ public record Inventory(
         sites = List.copyOf(sites);
         checkRange("sites: the number of sites", sites.size(), 1, Directory.MAX_SITE_COUNT);
         Map<String, String> owners = new HashMap<>();
-        for (int position = 0; position < sites.size(); position++) {
-            checkSite("sites[" + position + "]", sites.get(position), policy, owners);
+        for (int entryIndex = 0; entryIndex < sites.size(); entryIndex++) {
+            checkSite("sites[" + entryIndex + "]", sites.get(entryIndex), policy, owners);
         }
         checkDistrictSpellings(sites.stream().map(SiteEntry::district).toList());
         if (processExecutor == null) {
@@ -78,9 +78,9 @@ public record Inventory(
             String path, SiteEntry site, @Nullable SitePolicy cityPolicy, Map<String, String> owners) {
         // Ids become directory names, which may ignore letter case.
         checkUnique(path + ".id", "site id " + site.id.toLowerCase(Locale.ROOT), owners);
-        for (int position = 0; position < site.machines.size(); position++) {
-            String machinePath = path + ".machines[" + position + "]";
-            MachineEntry machine = site.machines.get(position);
+        for (int entryIndex = 0; entryIndex < site.machines.size(); entryIndex++) {
+            String machinePath = path + ".machines[" + entryIndex + "]";
+            MachineEntry machine = site.machines.get(entryIndex);
             NodeAddress address = machine.toAddress();
             checkUnique(machinePath + ".index", "machine " + new NodeId(site.id, machine.index), owners);
             checkUnique(machinePath + ".peer_port", "port " + address.peerPort() + " of " + address.host(), owners);
@@ -220,7 +220,7 @@ public record Inventory(
 
         /** A subdirectory, so that a host can run several machines or be reused for another. */
         Path getDataDirectory() {
-            return Path.of(requireNonNullElse(city.dataDirectory, "/var/lib/edgebid"), NodeFiles.formatName(getId()));
+            return Path.of(requireNonNullElse(city.dataDirectory, "/var/lib/edgebid"), getName());
         }
 
         @Nullable

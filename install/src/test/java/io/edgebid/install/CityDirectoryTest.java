@@ -59,7 +59,7 @@ class CityDirectoryTest {
     }
 
     @Test
-    void removalKeepsOtherIndexesAndRevokesTheCertificateForGood() throws IOException {
+    void removalKeepsOtherIndexesAndRevokesTheCertificatePermanently() throws IOException {
         applyInventory(TEXT.replaceAll(".*a1.test.*\n", ""));
         assertThat(readDirectory().toDirectory().getSite("a").listNodes()).containsExactly(0, 2, 3);
         assertThat(city.root().resolve("machines/a.1")).doesNotExist();

@@ -57,10 +57,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = Scenario.read(scenarioDirectory);
-        Benchmark benchmark = new Benchmark(scenario, output, launchOptions::printProgress);
+        Benchmark benchmark = new Benchmark(scenario, output, outputOptions::printProgress);
         if (clusterDirectory == null) {
             RunRecord record = benchmark.runOnNewCluster(
-                    launchOptions.createLauncher(), clusterOptions.createSpec(scenario.city()));
+                    launchOptions.createLauncher(outputOptions), clusterOptions.createSpec(scenario.city()));
             return ReportPrinter.printReport(outputOptions, record, output);
         }
         rejectNodeOptions();

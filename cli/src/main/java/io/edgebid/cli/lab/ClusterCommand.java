@@ -50,7 +50,9 @@ public final class ClusterCommand {
             @Mixin LaunchOptions launchOptions,
             @Mixin OutputOptions outputOptions)
             throws IOException, InterruptedException {
-        launchOptions.createLauncher().startDetachedCity(clusterOptions.createSpec(City.read(cityFile)), directory);
+        launchOptions
+                .createLauncher(outputOptions)
+                .startDetachedCity(clusterOptions.createSpec(City.read(cityFile)), directory);
         outputOptions.printResult(
                 describeDirectory(directory),
                 _ -> "The city is ready; its addresses and token are in "
@@ -126,7 +128,7 @@ public final class ClusterCommand {
             @Mixin LaunchOptions launchOptions,
             @Mixin OutputOptions outputOptions)
             throws IOException, InterruptedException {
-        launchOptions.createLauncher().startStoppedNodes(directory);
+        launchOptions.createLauncher(outputOptions).startStoppedNodes(directory);
         outputOptions.printResult(describeDirectory(directory), _ -> "The nodes of " + directory + " are running");
     }
 

@@ -70,8 +70,9 @@ public final class DemoCommand implements Callable<Integer> {
                 "One of %d sites gets %d requests in %d ms, and negotiates with the others for capacity.%n",
                 siteCount, REQUEST_COUNT, BURST_MS);
 
-        Benchmark benchmark = new Benchmark(scenario, directory, launchOptions::printProgress);
-        try (Cluster cluster = benchmark.startCluster(launchOptions.createLauncher(), ClusterSpec.of(scenario.city()));
+        Benchmark benchmark = new Benchmark(scenario, directory, outputOptions::printProgress);
+        try (Cluster cluster = benchmark.startCluster(
+                        launchOptions.createLauncher(outputOptions), ClusterSpec.of(scenario.city()));
                 ClientTransport transport = new ClientTransport(1)) {
             Path clusterDirectory = cluster.getDirectory().root();
             DemoActions actions = new DemoActions(cluster, ClusterManifest.read(clusterDirectory), transport);

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "export",
         description =
-                "Capture a live city as a scenario: capacities, policies, running tasks and measured round trips.",
+                "Captures a live city as a scenario: capacities, policies, running tasks and measured round trips.",
         footer = {
             "%nExamples:",
             "  edgebid scenario export --dir city --output scenarios/now",

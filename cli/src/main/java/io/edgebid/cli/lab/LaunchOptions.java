@@ -1,5 +1,6 @@
 package io.edgebid.cli.lab;
 
+import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.bench.AotCache;
 import io.edgebid.lab.cluster.ClusterLauncher;
 import io.edgebid.lab.cluster.NodeJvm;
@@ -27,12 +28,8 @@ final class LaunchOptions {
                     "on builds a JDK AOT cache if there is none; auto, the default, builds one only for a large city; off uses none.")
     AotCache.Mode aotCacheMode = AotCache.Mode.AUTO;
 
-    ClusterLauncher createLauncher() {
+    ClusterLauncher createLauncher(OutputOptions output) {
         NodeJvm jvm = new NodeJvm(spec.root().userObject().getClass().getName(), jvmOptions);
-        return new ClusterLauncher(new AotCache(jvm, aotCacheMode, this::printProgress), this::printProgress);
-    }
-
-    void printProgress(String message) {
-        spec.commandLine().getErr().println(message);
+        return new ClusterLauncher(new AotCache(jvm, aotCacheMode, output::printProgress), output::printProgress);
     }
 }

@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "simulate",
-        description = "Run the production nodes on virtual time: replay a scenario, or try random cities and faults.",
+        description = "Runs the production nodes on virtual time, with a scenario or random cities and faults.",
         footer = {
             "%nExamples:",
             "  edgebid simulate scenarios/stadium --output runs/stadium",
@@ -176,7 +176,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     run.seed());
         }
         if (runCount % PROGRESS_SEED_COUNT == 0) {
-            spec.commandLine().getErr().printf("%d seeds done, %d failed%n", runCount, failuresBySeed.size());
+            outputOptions.printProgress("%d seeds done, %d failed".formatted(runCount, failuresBySeed.size()));
         }
     }
 

@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -199,7 +198,7 @@ public final class CityCommand {
                     status.apiUrl(),
                     node.ready() ? "ready" : "not_ready",
                     node.leader() ? "leader" : node.voter() ? "voter" : "standby",
-                    status.files().name().toLowerCase(Locale.ROOT),
+                    TerminalText.formatConstant(status.files()),
                     node.certificateExpiry());
         }
     }

@@ -61,7 +61,7 @@ public final class DashboardCommand implements Callable<Integer> {
             Path directory, ClientTransport transport, int port, Map<String, SiteAction> actionsByLabel)
             throws IOException {
         Path readOnlyFile = new ClusterDirectory(directory).getReadOnlyClientFile();
-        Path config = Files.exists(readOnlyFile) ? readOnlyFile : directory;
-        return new Dashboard(ClientConfig.read(config), SiteOptions.readSites(config), transport, port, actionsByLabel);
+        ClientConfig config = ClientConfig.read(Files.exists(readOnlyFile) ? readOnlyFile : directory);
+        return new Dashboard(config, SiteOptions.readSites(config), transport, port, actionsByLabel);
     }
 }

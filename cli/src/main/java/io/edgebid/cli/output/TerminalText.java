@@ -3,6 +3,7 @@ package io.edgebid.cli.output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,6 +19,11 @@ public final class TerminalText {
         return CONTROL_CHARACTER
                 .matcher(text)
                 .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));
+    }
+
+    /** Returns the constant as JSON spells it. */
+    public static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     public static <T> String formatTable(List<String> headings, List<T> items, Function<T, List<?>> cellExtractor) {

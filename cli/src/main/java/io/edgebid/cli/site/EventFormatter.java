@@ -17,7 +17,7 @@ final class EventFormatter {
     static String formatSummary(TaskEvent event) {
         TaskEvent.Move move = event.move();
         String line = event.time()
-                + " " + formatConstant(event.type())
+                + " " + TerminalText.formatConstant(event.type())
                 + formatField("task", event.task())
                 + formatField("reason", event.reason())
                 + (move == null ? "" : formatField("cause", move.cause()) + formatField("from_site", move.fromSite()))
@@ -47,7 +47,7 @@ final class EventFormatter {
     }
 
     private static String formatOffer(TaskEvent.Offer offer) {
-        return "  round " + offer.round() + ", " + offer.site() + ": " + formatConstant(offer.result())
+        return "  round " + offer.round() + ", " + offer.site() + ": " + TerminalText.formatConstant(offer.result())
                 + formatField("price", offer.price())
                 + formatField("reason", offer.reason())
                 + formatField("rtt_ms", offer.rttMs())
@@ -67,9 +67,5 @@ final class EventFormatter {
             return "";
         }
         return " " + name + "=" + (value instanceof Double number ? String.format(Locale.ROOT, "%.2f", number) : value);
-    }
-
-    private static String formatConstant(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -73,7 +73,7 @@ final class ResultFormatter {
                 tasks,
                 task -> List.of(
                         task.id(),
-                        task.state().name().toLowerCase(Locale.ROOT),
+                        TerminalText.formatConstant(task.state()),
                         Objects.toString(task.site(), "-"),
                         Objects.toString(task.machine(), "-"),
                         task.ready(),

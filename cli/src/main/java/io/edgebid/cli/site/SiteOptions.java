@@ -47,11 +47,6 @@ public final class SiteOptions {
             description = "With an https --url and --site: the certificate of the city's authority.")
     private @Nullable Path authorityFile;
 
-    /** Returns every site of the client configuration at {@code path}. */
-    public static List<SiteAccess> readSites(Path path) throws IOException {
-        return readSites(ClientConfig.read(path));
-    }
-
     /** Returns the client configuration if the options address a whole city, else null. */
     @Nullable
     ClientConfig findCity() {
@@ -78,7 +73,8 @@ public final class SiteOptions {
         return new SiteClient(transport, listSites().getFirst());
     }
 
-    private static List<SiteAccess> readSites(ClientConfig config) throws IOException {
+    /** Reads the token and the authority of every site of {@code config}. */
+    public static List<SiteAccess> readSites(ClientConfig config) throws IOException {
         List<SiteAccess> sites = new ArrayList<>();
         for (ClientConfig.Site entry : config.sites()) {
             sites.add(readSite(config, entry));

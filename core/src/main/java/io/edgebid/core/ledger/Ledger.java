@@ -165,9 +165,8 @@ public final class Ledger {
 
     /** Returns a count above every machine index in a row. A leader with another directory may have written it. */
     public int countMachineIndexes(String siteId) {
-        Stream<Reservation> rows = Stream.concat(
-                reservations.listHolds().stream(),
-                reservations.listHostedOrigins().stream().flatMap(origin -> reservations.listHosted(origin).stream()));
+        Stream<Reservation> rows =
+                Stream.concat(reservations.listHolds().stream(), reservations.streamHosted(_ -> true));
         Stream<Integer> placed = tasks.listPlacedAt(siteId).stream()
                 .map(task -> task.getPlacement().getMachine());
         return 1

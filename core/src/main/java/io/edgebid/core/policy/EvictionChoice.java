@@ -15,10 +15,10 @@ import java.util.Map;
 
 /** Chooses which tasks leave a site. An instance serves one decision, since it caches what the load reports say. */
 final class EvictionChoice {
-    private record Ranked(Reservation reservation, boolean stuck, double relief) {}
+    private record Ranked(Reservation reservation, boolean lacksDestination, double relief) {}
 
-    /** Tasks with somewhere to go, then the lowest priority, the fewest tasks, and the most sites to choose from. */
-    private static final Comparator<Ranked> ORDER = Comparator.comparing(Ranked::stuck)
+    /** Tasks with a destination, then the lowest priority, the fewest tasks, and the most sites to choose from. */
+    private static final Comparator<Ranked> ORDER = Comparator.comparing(Ranked::lacksDestination)
             .thenComparingInt(ranked -> ranked.reservation().getSpec().getPriority())
             .thenComparingDouble(ranked -> -ranked.relief())
             .thenComparingDouble(ranked -> -ranked.reservation().getSpec().getLatencyLimitMs());

@@ -66,7 +66,7 @@ public final class Evictions {
         }
     }
 
-    /** Forgets the tasks that have left, and gives up on the origins that did not reply. */
+    /** Removes the entries of tasks that have left, and times out the evictions that got no reply. */
     public void tick() {
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
         openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);

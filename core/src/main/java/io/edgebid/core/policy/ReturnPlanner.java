@@ -16,7 +16,7 @@ import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import java.util.List;
 
-/** Brings this origin's tasks home, at a limited rate, for as long as that keeps it under its low watermark. */
+/** Returns this origin's remote tasks to it, at a limited rate, while it stays under its low watermark. */
 public final class ReturnPlanner {
     /** At this interval, scanning the largest task table stays within the rate of a {@link ScanBudget}. */
     private static final long INTERVAL = Timing.fromMillis(1000);

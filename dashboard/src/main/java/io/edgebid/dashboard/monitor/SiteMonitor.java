@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one site's status and events. Thread-safe. */
 final class SiteMonitor implements AutoCloseable {
-    private static final String OLDEST_CURSOR = "0";
     private static final Amounts NO_AMOUNTS = new Amounts(0, 0, 0);
     private static final long FAILURE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -31,7 +30,7 @@ final class SiteMonitor implements AutoCloseable {
     private final EventAggregator aggregator;
 
     private @Nullable EventSubscription subscription;
-    private volatile String cursor = OLDEST_CURSOR;
+    private volatile String cursor = TaskEvent.FIRST_CURSOR;
     private @Nullable SiteStatus status;
     private @Nullable SiteError error;
     private Amounts offline = NO_AMOUNTS;

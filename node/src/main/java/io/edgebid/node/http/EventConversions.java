@@ -34,7 +34,6 @@ final class EventConversions {
             ApiConversions.deriveCodes(MoveCause.class, "MOVE_CAUSE_");
     private static final Map<EventGap, String> GAP_CODES = ApiConversions.deriveCodes(EventGap.class, "EVENT_GAP_");
     private static final String KIND_PREFIX = "EVENT_KIND_";
-    private static final String FIRST_CURSOR = "0";
     private static final Pattern CURSOR = Pattern.compile("([0-9a-f]{1,16})-([0-9a-f]{1,16})");
     /** A fixed number of digits makes times sort as text. */
     private static final DateTimeFormatter TIME_FORMAT =
@@ -43,7 +42,7 @@ final class EventConversions {
     private EventConversions() {}
 
     static EventCursor parseCursor(String text) {
-        if (text.equals(FIRST_CURSOR)) {
+        if (text.equals(TaskEvent.FIRST_CURSOR)) {
             return EventCursor.getDefaultInstance();
         }
         Matcher matcher = CURSOR.matcher(text);
@@ -155,7 +154,7 @@ final class EventConversions {
 
     private static String formatCursor(EventCursor cursor) {
         return cursor.getId() == 0
-                ? FIRST_CURSOR
+                ? TaskEvent.FIRST_CURSOR
                 : Long.toHexString(cursor.getId()) + "-" + Long.toHexString(cursor.getUnixMillis());
     }
 
