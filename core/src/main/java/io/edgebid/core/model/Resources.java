@@ -1,6 +1,7 @@
 package io.edgebid.core.model;
 
 import io.edgebid.core.proto.TaskSpec;
+import org.jspecify.annotations.Nullable;
 
 /** An amount of each of the three resources. */
 public record Resources(long acceleratorSlots, long memoryMib, long uplinkMbps) {
@@ -85,6 +86,20 @@ public record Resources(long acceleratorSlots, long memoryMib, long uplinkMbps) 
         return Math.max(
                 divide(acceleratorSlots, total.acceleratorSlots),
                 Math.max(divide(memoryMib, total.memoryMib), divide(uplinkMbps, total.uplinkMbps)));
+    }
+
+    // C1 does not inline a record's generated equals and hashCode (journal/single-origin.md).
+    @Override
+    public boolean equals(@Nullable Object object) {
+        return object instanceof Resources other
+                && acceleratorSlots == other.acceleratorSlots
+                && memoryMib == other.memoryMib
+                && uplinkMbps == other.uplinkMbps;
+    }
+
+    @Override
+    public int hashCode() {
+        return (Long.hashCode(acceleratorSlots) * 31 + Long.hashCode(memoryMib)) * 31 + Long.hashCode(uplinkMbps);
     }
 
     private static double divide(long part, long total) {
