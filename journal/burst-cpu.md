@@ -59,6 +59,20 @@ Batching costs about 50 ms where processors are free, and we accept that for hal
 no isolated gain to show: we timed it alternately against its parent, but failed to capture the parent's waits. It probably
 accounts for some of the 19 to 25 ms by which the median of a 10 s burst exceeds two round trips, so measure it again.
 
+## Pipelining
+
+A leader starts its next commit while earlier ones are in flight, up to `MAX_COMMITTING_COUNT`. Simulated at `1f9b736` with three
+processes a site and seed 1, one run each; every run placed 100.0% with no violation. Each cell is p50 / p99 in ms.
+
+| Commits in flight | `stadium` | `herding` | `planetlab` |
+|---|---|---|---|
+| 1, no pipelining | 87.5 / 164 | 104.7 / 213 | 69.5 / 145 |
+| **2** | 88.3 / 166 | 105.6 / 196 | 69.9 / 139 |
+| 16 | 88.6 / 167 | 105.8 / 208 | 69.8 / 136 |
+
+The medians agree within about 1 ms, and p99 has no consistent order. A simulated sync takes 0.5 ms and a busy leader's commits are
+paced, so they probably seldom overlap. The depth stays at 2. It was not compared on real processes or slow disks.
+
 ## Sustained overload
 
 3,000 requests a second at one origin, one run each:

@@ -46,7 +46,6 @@ were identical (72,950 lines), and so were the coverage counts of seeds 1 to 200
 - **`WorkerLeases`, `ExecutionSupervisor`, `MoveCoordinator`, `Origin` and `RaftMember` exceed 300 lines.** Each is one state
   machine, and a split would expose its private state to a second class.
 - **The task's fields are listed in three records, a protobuf message and the command.** Each is a flat external format that may change separately.
-  The short constructor of `TaskSubmission` stays for users of the Java client.
 - **Two HTTP servers:** Netty in the node, and the JDK's server in the dashboard, whose handlers block.
 - **`cluster up` and `city init` write client files separately.** They share `NodeFiles`, but one has a token for the city and the
   other a token for each site.
@@ -55,6 +54,49 @@ were identical (72,950 lines), and so were the coverage counts of seeds 1 to 200
   interfaces would be clearer, but they change every class on the hot path.
 - **Each script in `tools/` has its own few lines of HTTP and JSON Lines code.** They need different concurrency, and each
   runs alone.
+
+## A second review
+
+It read `core.policy`, the Java main code of `api`, `install`, `dashboard` and `cli`, and the executor, metrics and events, with the
+tests of `install`, `dashboard`, the executor and the events. It found no test that cannot fail, no dead code and no handwritten
+code that a library in use should replace. A search of the whole tree for unused names and tests without an assertion gave only
+false positives.
+
+| Finding | Change |
+|---|---|
+| A task's failed eviction counted until it left the site, so a later overload ended above the low watermark: at 64 slots instead of 60 in the test | The failures are cleared when an overload starts |
+| `MovePlanner` scanned every remote task ten times a second | `TaskTable` keeps a lower bound on each host's latency limits, so a healthy link costs no scan. A sorted index would cost every write on every replica |
+| `ReturnPlanner` sorted every remote task each second | It sorts those that fit and may move, and does nothing without an allowance |
+| `RoomMaker` summed the open evictions for each machine and waiting task | It sums them once, and again after it starts some |
+| The scan of hosted reservations existed four times, and a task's resources net of forwarding twice | `ReservationTable.streamHosted`, `Resources.computeNetOfForwarding` |
+| `site remove` had a sequential, untested copy of the loop of `status`, and its JSON lacked the documented `unavailable` | Both use `CityStatus` |
+| An invalid value in the file of `--process-executor` was reported at the last line of its object | It is read like the other files that users write |
+| `WatchdogMain` was both an entry point and the node's binding of the kernel clock | `KillTimer` has the native calls |
+| Progress output, the spelling of constants and the first event cursor each existed three times | Defined once |
+| `TaskSubmission` had a second constructor with eleven parameters | Removed |
+| The dashboard's type check and formatter ran only by hand | `.ci/run` runs pinned versions: 4.6 s on two cores, with the download |
+
+**Leader time.** One call with 20,000 remote tasks at 30 hosts, no degraded link and no room at the origin. C1 only, on a busy host;
+the median of 300 calls in each of three alternating runs, in ms:
+
+| | Before | After |
+|---|---|---|
+| `MovePlanner.tick`, ten times a second | 5.0, 4.1, 3.8 | 0.04, 0.04, 0.04 |
+| `ReturnPlanner.tick`, once a second | 39, 28, 23 | 9.6, 9.3, 6.8 |
+
+That is about 7% of the leader's thread before and 1% after. `ReturnPlanner` got no `ScanBudget`: one scan a second of a full table is
+under the budget of 100,000 rows a second, so it would never apply.
+
+**Behavior.** Simulated on 120 sites, one run each, no violation. The summary of `tight_limits` is unchanged. `match_night` places all
+3,040 tasks with the same p99 of 2.9 ms, and a maximum of 83 ms against 39. It sheds 2,495 tasks against 2,554; shedding now breaks
+ties by machine instead of by origin.
+
+**Left as it is.**
+
+- **`CityCommand` and `SimulateCommand`** hold three subcommands and two modes, which share their options and output.
+- **Two rate-limited logs.** `RateLimitedLog` runs on the event loop's timers, and `TaskOutput` on a task's reader threads.
+- **`SiteStatistics` scans the ledger at each scrape,** so that the metrics would show an error in the totals that admission uses.
+- **`api.json` wraps a read failure with the same line five times.**
 
 ## The duration of the test suite
 
