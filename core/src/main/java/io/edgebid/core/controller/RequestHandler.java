@@ -153,7 +153,7 @@ final class RequestHandler {
 
     private @Nullable ClientReply findSubmissionError(SubmitTask submission) {
         String taskId = submission.getSpec().getId();
-        if (tasks.findById(taskId) != null || components.moves.isMoving(taskId)) {
+        if (tasks.findById(taskId) != null) {
             return Replies.createError(
                     ErrorCode.ERROR_CODE_TASK_EXISTS,
                     "a task with id " + taskId + " already exists, or ended in the last 10 minutes");

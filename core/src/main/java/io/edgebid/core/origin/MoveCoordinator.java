@@ -80,7 +80,10 @@ public final class MoveCoordinator {
         Demand demand = Demand.ofSubmission(submission, context.getSiteId(), firstSentNanos + Timing.DECISION_DEADLINE);
         Move move = new Move(demand, request.toBuilder().setSubmission(true).build());
         manager.recordTask(move.spec);
-        if (tasks.isFull()) {
+        if (isMoving(move.spec.getId())) {
+            // Not a conflict, since the earlier submission may still be refused.
+            refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+        } else if (tasks.isFull()) {
             refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
         } else {
             start(move);

@@ -151,6 +151,17 @@ class RefusalTest extends AbstractProtocolTest {
     }
 
     @Test
+    void secondSubmissionOfAnUndecidedTaskIsRefused() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSites(HOST).startCity();
+        var firstSubmission = city.startSubmit(ORIGIN, createTask(TASK));
+        city.advanceMillis(2);
+
+        assertRefused(city.submitTask(ORIGIN, createTask(TASK)), REFUSAL_REASON_TASK_BUSY);
+        assertPlaced(city.awaitAnswer(firstSubmission), HOST);
+        assertExecutionSites(TASK, HOST);
+    }
+
+    @Test
     void offloadIsRefusedIfTaskEndsDuringOrBeforeIt() {
         startCityWithTask(createTask(TASK));
         var offload = city.startOffload(ORIGIN, TASK);
