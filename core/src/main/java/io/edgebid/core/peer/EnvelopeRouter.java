@@ -6,6 +6,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.List;
@@ -95,7 +96,12 @@ public final class EnvelopeRouter {
                     background = false;
                     reportRequired = true;
                 }
-                case RELEASE, STATUS, EVICTION, EVICTION_REFUSAL -> background = false;
+                case STATUS -> {
+                    background = false;
+                    // Otherwise an origin that filled this site would take it for full after its tasks have ended.
+                    reportRequired |= message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE;
+                }
+                case RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
                 case PROBE, LEASE_REQUEST, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
                 case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
                 case LEASE_GRANT, WITNESS_REPLY, BODY_NOT_SET -> {}
