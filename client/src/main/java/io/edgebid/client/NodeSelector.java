@@ -14,8 +14,18 @@ public final class NodeSelector {
     /** Beyond this many open attempts at the leader, other nodes do the HTTP work (journal/single-origin.md). */
     static final int MAX_PREFERRED_ATTEMPT_COUNT = 64;
 
+    // That also takes a rate above one first attempt per interval, until the excess adds up to the threshold. At a
+    // lower
+    // rate the attempts are open because the site is slow, and busy followers would slow its commits further.
+    private static final long ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long SPREAD_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** Applies while the node answers other requests: the site is slow, and a duplicate would only add load. */
     private static final long SLOW_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+    // A site that has refused a request as overloaded answers in batches, and every duplicate lengthens the gaps.
+    private static final long OVERLOAD_EXTRA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long OVERLOAD_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     // A token bucket. Duplicating every open request would keep an overloaded site overloaded.
     private static final int DUPLICATE_BURST_COUNT = 16;
@@ -28,19 +38,27 @@ public final class NodeSelector {
     private final int[] openAttemptCounts;
     private int preferredIndex;
     private long nextDuplicateNanos;
+    private long backlogEndNanos;
+    private long overloadEndNanos;
 
     public NodeSelector(int nodeCount, long nowNanos) {
         avoidedUntilNanos = new long[nodeCount];
         Arrays.fill(avoidedUntilNanos, nowNanos);
         lastSuccessNanos = avoidedUntilNanos.clone();
+        backlogEndNanos = nowNanos;
+        overloadEndNanos = nowNanos;
         openAttemptCounts = new int[nodeCount];
         nextDuplicateNanos = nowNanos - DUPLICATE_BURST_COUNT * DUPLICATE_INTERVAL_NANOS;
     }
 
     /** Returns the node for the next attempt, or {@link #NONE} if all are {@code excluded}. */
     public int selectNode(BitSet excluded, long nowNanos) {
+        long backlogNanos = Math.clamp(backlogEndNanos - nowNanos, 0, 2 * SPREAD_THRESHOLD_NANOS);
+        backlogEndNanos = nowNanos + backlogNanos + (excluded.isEmpty() ? ATTEMPT_INTERVAL_NANOS : 0);
         int firstIndex = findFirstNode(excluded, nowNanos);
-        if (firstIndex == NONE || openAttemptCounts[firstIndex] < MAX_PREFERRED_ATTEMPT_COUNT) {
+        if (firstIndex == NONE
+                || backlogNanos < SPREAD_THRESHOLD_NANOS
+                || openAttemptCounts[firstIndex] < MAX_PREFERRED_ATTEMPT_COUNT) {
             return firstIndex;
         }
         return IntStream.range(0, openAttemptCounts.length)
@@ -90,6 +108,11 @@ public final class NodeSelector {
         }
     }
 
+    /** Records a refusal with the reason {@code overloaded}. */
+    public void recordOverload(long nowNanos) {
+        overloadEndNanos = nowNanos + OVERLOAD_RETENTION_NANOS;
+    }
+
     public void recordFailure(int index, long nowNanos) {
         avoidedUntilNanos[index] = nowNanos + AVOIDANCE_NANOS;
         dropPreference(index);
@@ -100,8 +123,10 @@ public final class NodeSelector {
      * otherwise the nanoseconds after which to ask again.
      */
     public long requestDuplicate(int index, long attemptNanos, long nowNanos) {
-        long silentSinceNanos = lastSuccessNanos[index] + SILENCE_TIMEOUT_NANOS;
-        long delayNanos = Math.min(silentSinceNanos - nowNanos, attemptNanos + SLOW_ATTEMPT_TIMEOUT_NANOS - nowNanos);
+        long extraNanos = nowNanos - overloadEndNanos < 0 ? OVERLOAD_EXTRA_TIMEOUT_NANOS : 0;
+        long silentSinceNanos = lastSuccessNanos[index] + SILENCE_TIMEOUT_NANOS + extraNanos;
+        long delayNanos = Math.min(
+                silentSinceNanos - nowNanos, attemptNanos + SLOW_ATTEMPT_TIMEOUT_NANOS + extraNanos - nowNanos);
         if (delayNanos > 0) {
             return delayNanos;
         }
