@@ -68,11 +68,11 @@ final class Components {
         capacity = new CapacityPolicy(context, workers);
         shedding = new SheddingState(context, capacity);
         bidder = new Bidder(context, capacity, shedding, policy);
-        manager = new Manager(context, peers, prober, grantor, policy);
+        requests = new RequestTable(context);
+        manager = new Manager(context, peers, prober, grantor, policy, requests::isOverloaded);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
         supervisor = new ExecutionSupervisor(context, workers, holder);
         host = new Host(context, supervisor);
-        requests = new RequestTable(context);
         EventRecorder events = new EventRecorder(context, unixMillisClock);
         eventQueries = new EventQueries(context, events, requests);
         origin = new Origin(context, peers, grantor, requests, events);

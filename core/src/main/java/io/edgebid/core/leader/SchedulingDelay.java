@@ -32,6 +32,10 @@ public final class SchedulingDelay {
         return Math.clamp(averageNanos / SATURATED_DELAY, 1, MAX_TIMEOUT_FACTOR);
     }
 
+    public boolean isSaturated() {
+        return averageNanos > SATURATED_DELAY;
+    }
+
     public void addSample(long dueNanos, long nowNanos) {
         double weight = (double) Math.min(nowNanos - sampleNanos, TIME_CONSTANT / 5) / TIME_CONSTANT;
         averageNanos += weight * (Math.min(nowNanos - dueNanos, MAX_SAMPLE) - averageNanos);

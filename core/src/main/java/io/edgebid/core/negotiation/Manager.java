@@ -13,6 +13,7 @@ import io.edgebid.core.proto.Award;
 import io.edgebid.core.proto.Bid;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
@@ -24,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ public final class Manager {
     /** Per unit of timeout factor, a negotiation ends this much earlier, since a saturated host hands over slowly. */
     private static final long HANDOVER_RESERVE = Timing.fromMillis(100);
 
+    /** Further rounds would take processor time from requests that the origin is refusing without any. */
+    private static final int MAX_OVERLOAD_ROUND_COUNT = 2;
+
     private static final long POLL_INTERVAL = Timing.fromMillis(20);
     private static final Comparator<Negotiation> URGENCY_ORDER = Comparator.comparing(
                     (Negotiation negotiation) -> negotiation.demand.isBackground())
@@ -51,6 +56,7 @@ public final class Manager {
     private final PeerTable peers;
     private final Prober prober;
     private final NegotiationPolicy policy;
+    private final BooleanSupplier isOverloaded;
     private final Steering steering;
     private final BidderSelector selector;
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
@@ -61,11 +67,17 @@ public final class Manager {
     private boolean burst;
 
     public Manager(
-            LeaderContext context, PeerTable peers, Prober prober, SiteLeaseGrantor leases, NegotiationPolicy policy) {
+            LeaderContext context,
+            PeerTable peers,
+            Prober prober,
+            SiteLeaseGrantor leases,
+            NegotiationPolicy policy,
+            BooleanSupplier isOverloaded) {
         this.context = context;
         this.peers = peers;
         this.prober = prober;
         this.policy = policy;
+        this.isOverloaded = isOverloaded;
         this.steering = new Steering(policy.steering());
         this.selector = new BidderSelector(context, peers, prober, leases, policy, steering);
     }
@@ -218,6 +230,18 @@ public final class Manager {
     }
 
     private void startRound(Negotiation negotiation) {
+        // Slow handovers fill the sites with holds, so wide rounds would be declined, and slow them further.
+        boolean throttled = isOverloaded.getAsBoolean() && negotiation.demand.cause() != MoveCause.MOVE_CAUSE_RECOVERY;
+        if (throttled && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT && !negotiation.hasUndecidedOffer()) {
+            finish(
+                    negotiation,
+                    new NegotiationResult.Refused(
+                            RefusalReason.REFUSAL_REASON_OVERLOADED,
+                            List.of(),
+                            negotiation.roundCount,
+                            negotiation.trace));
+            return;
+        }
         BidderSelector.Selection selection = selector.selectBidders(negotiation, burst);
         if (selection.bidders().isEmpty()) {
             if (selection.worthWaiting()) {
@@ -243,7 +267,7 @@ public final class Manager {
             announcement.setOpenNanos(negotiation.demand.deadlineNanos() - context.getNowNanos());
         }
         long timeoutNanos = 0;
-        for (Peer peer : selection.bidders()) {
+        for (Peer peer : throttled ? selection.bidders().subList(0, 1) : selection.bidders()) {
             Offer offer = new Offer(
                     negotiation,
                     peer,

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * An origin's admission control: an adaptive limit on open placement requests (journal/admission-control.md).
@@ -19,14 +20,21 @@ final class ConcurrencyLimiter {
     /** The mean wait beyond two round trips. The slowest requests take about three times as long. */
     private static final long TARGET_DELAY = Timing.fromMillis(300);
 
-    private static final long BURST_ALLOWANCE = Timing.fromMillis(500);
+    /** Requests may exceed the limit for this long. Later ones are deferred. */
+    private static final long BURST_ALLOWANCE = Timing.fromMillis(300);
+    /** Requests that arrive over the limit for longer than this are an overload. */
+    private static final long MAX_BURST_DURATION = Timing.fromMillis(500);
+    /** The most that one gap adds to a burst's duration, since a stalled client or leader stretches a short burst. */
+    private static final long MAX_ARRIVAL_GAP = Timing.fromMillis(50);
+    /** An older request would hardly be decided in time. */
+    private static final long MAX_DEFERRAL_AGE = Timing.fromMillis(800);
+    /** An overload lasts this long after its last refusal, so that a stall or a batch of answers does not end it. */
+    private static final long OVERLOAD_RETENTION = Timing.fromMillis(1500);
 
-    // Requests that arrive by the thousand per second would queue past their deadline within the usual allowance.
-    // This many are about 400 ms of work for a leader.
-    private static final int LARGE_BURST_COUNT = 1000;
-    private static final long LARGE_BURST_ALLOWANCE = Timing.fromMillis(200);
+    /** With processor time to spare, a few dozen open requests are waiting for silent sites, and cost nothing. */
+    private static final int MIN_LIMIT = 64;
 
-    private static final int MIN_LIMIT = 12;
+    private static final int SATURATED_MIN_LIMIT = 12;
 
     /** The limit falls no faster than this time constant allows, or one stall would reset it to the minimum. */
     private static final long DECAY_TIME = Timing.fromMillis(1000);
@@ -34,6 +42,14 @@ final class ConcurrencyLimiter {
     /** The queue has drained when the limit is this many times the number of open requests. */
     private static final int DRAINED_RATIO = 4;
 
+    enum Decision {
+        ADMIT,
+        /** The caller asks again later. */
+        DEFER,
+        REFUSE
+    }
+
+    private final BooleanSupplier isSaturated;
     private final Map<String, Long> admissionNanosByKey = new HashMap<>();
 
     /** Each answer raises the limit by one until its time in this queue. */
@@ -43,22 +59,48 @@ final class ConcurrencyLimiter {
     private long limitNanos = Timing.NEVER;
     private long firstExcessNanos = Timing.NEVER;
     private long lastExcessNanos = Timing.NEVER;
+    private long burstDurationNanos;
+    private long refusalNanos = Timing.NEVER;
 
-    /** Returns whether the request may start. If so, it counts as open until {@link #recordAnswer}. */
-    boolean tryAdmit(String idempotencyKey, long nowNanos) {
+    /** {@code isSaturated} tells whether this node is short of processor time. */
+    ConcurrencyLimiter(BooleanSupplier isSaturated) {
+        this.isSaturated = isSaturated;
+    }
+
+    boolean isOverloaded(long nowNanos) {
+        return nowNanos - refusalNanos < OVERLOAD_RETENTION;
+    }
+
+    /** Must precede the first {@link #decideAdmission} of each request. */
+    void recordArrival(long nowNanos) {
         if (admissionNanosByKey.size() >= getLimit(nowNanos)) {
-            if (nowNanos - lastExcessNanos > BURST_ALLOWANCE) {
+            long gapNanos = nowNanos - lastExcessNanos;
+            if (gapNanos > MAX_BURST_DURATION) {
                 firstExcessNanos = nowNanos;
+                burstDurationNanos = 0;
+            } else {
+                burstDurationNanos += Math.min(gapNanos, MAX_ARRIVAL_GAP);
             }
             lastExcessNanos = nowNanos;
-            long allowanceNanos =
-                    admissionNanosByKey.size() > LARGE_BURST_COUNT ? LARGE_BURST_ALLOWANCE : BURST_ALLOWANCE;
-            if (nowNanos - firstExcessNanos > allowanceNanos) {
-                return false;
+        }
+    }
+
+    /** An admitted request counts as open until {@link #recordAnswer}. */
+    Decision decideAdmission(String idempotencyKey, long firstSentNanos, long nowNanos) {
+        if (admissionNanosByKey.size() >= getLimit(nowNanos)) {
+            boolean pastAllowance = nowNanos - firstExcessNanos > BURST_ALLOWANCE;
+            if (isOverloaded(nowNanos)
+                    || burstDurationNanos > MAX_BURST_DURATION
+                    || (pastAllowance && nowNanos - firstSentNanos > MAX_DEFERRAL_AGE)) {
+                refusalNanos = nowNanos;
+                return Decision.REFUSE;
+            }
+            if (pastAllowance) {
+                return Decision.DEFER;
             }
         }
         admissionNanosByKey.put(idempotencyKey, nowNanos);
-        return true;
+        return Decision.ADMIT;
     }
 
     /** Ignores a request that was not admitted. */
@@ -84,6 +126,6 @@ final class ConcurrencyLimiter {
         limit = Math.max(
                 creditExpiryNanos.size(), limit * StrictMath.exp((double) (limitNanos - nowNanos) / DECAY_TIME));
         limitNanos = nowNanos;
-        return Math.max(MIN_LIMIT, (int) limit);
+        return Math.max(isSaturated.getAsBoolean() ? SATURATED_MIN_LIMIT : MIN_LIMIT, (int) limit);
     }
 }

@@ -11,6 +11,7 @@ import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.Manager;
 import io.edgebid.core.negotiation.NegotiationResult;
+import io.edgebid.core.origin.ConcurrencyLimiter.Decision;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -36,6 +37,7 @@ import java.util.function.Consumer;
  */
 public final class MoveCoordinator {
     private static final int MAX_MOVE_COUNT = 10_000;
+    private static final long ADMISSION_RETRY_INTERVAL = Timing.fromMillis(20);
     private static final long SUSPEND_RETRY_INTERVAL = Timing.fromMillis(200);
 
     private final LeaderContext context;
@@ -206,12 +208,35 @@ public final class MoveCoordinator {
     }
 
     private void start(Move move) {
-        boolean admitted = move.request == null || requests.tryAdmit(move.request);
-        if (movesByTaskId.size() >= MAX_MOVE_COUNT || (!admitted && !manager.isCutOff())) {
+        if (movesByTaskId.size() >= MAX_MOVE_COUNT) {
             refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
             return;
         }
         movesByTaskId.put(move.spec.getId(), move);
+        if (move.request == null) {
+            findSite(move, /* admitted= */ true);
+        } else {
+            requests.getLimiter().recordArrival(context.getNowNanos());
+            requestAdmission(move, move.request.getIdempotencyKey());
+        }
+    }
+
+    private void requestAdmission(Move move, String idempotencyKey) {
+        if (move.closed) {
+            return;
+        }
+        Decision decision =
+                requests.getLimiter().decideAdmission(idempotencyKey, move.startNanos, context.getNowNanos());
+        if (decision == Decision.ADMIT || manager.isCutOff()) {
+            findSite(move, decision == Decision.ADMIT);
+        } else if (decision == Decision.DEFER) {
+            context.schedule(ADMISSION_RETRY_INTERVAL, () -> requestAdmission(move, idempotencyKey));
+        } else {
+            refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
+        }
+    }
+
+    private void findSite(Move move, boolean admitted) {
         String siteId = context.getSiteId();
         if (siteId.equals(move.demand.targetSite())) {
             if (!placeLocally(move)) {

@@ -139,11 +139,13 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             return;
         }
         String host = task.getPlacement().getSite();
-        if (context.getNowNanos() >= deadlineNanos
-                || task.getPlacement().getConfirmed()
-                || context.isLocal(host)
-                || peers.getPeer(host).isLossy(context.getNowNanos())
-                || peers.isSilent(peers.getPeer(host))) {
+        // Where processor time is short, a delay is no evidence of a fault.
+        boolean faultSuspected = !context.getTimers().getDelay().isSaturated()
+                && (task.getPlacement().getConfirmed()
+                        || context.isLocal(host)
+                        || peers.getPeer(host).isLossy(context.getNowNanos())
+                        || peers.isSilent(peers.getPeer(host)));
+        if (faultSuspected || context.getNowNanos() >= deadlineNanos) {
             save(answerPlaced(task.toBuilder(), false));
         } else {
             context.scheduleAt(

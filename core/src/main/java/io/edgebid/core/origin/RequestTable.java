@@ -26,11 +26,12 @@ public final class RequestTable {
     private final LeaderContext context;
     private final OutcomeTable outcomes;
     private final Map<String, Entry> openByKey = new HashMap<>();
-    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
+    private final ConcurrencyLimiter limiter;
 
     public RequestTable(LeaderContext context) {
         this.context = context;
         this.outcomes = context.getLedger().getOutcomes();
+        this.limiter = new ConcurrencyLimiter(context.getTimers().getDelay()::isSaturated);
     }
 
     /** Returns whether the request is new and must be executed. A duplicate gets, or waits for, the original's reply. */
@@ -94,9 +95,14 @@ public final class RequestTable {
                                 .setReply(reply)));
     }
 
-    /** Returns whether the site can place the request in time. If not, the caller refuses it through {@link #answer}. */
-    boolean tryAdmit(OpenRequest request) {
-        return limiter.tryAdmit(request.getIdempotencyKey(), context.getNowNanos());
+    /** Returns whether this origin is refusing the requests that exceed its concurrency limit. */
+    public boolean isOverloaded() {
+        return limiter.isOverloaded(context.getNowNanos());
+    }
+
+    /** The caller refuses through {@link #answer}, which also ends an admission. */
+    ConcurrencyLimiter getLimiter() {
+        return limiter;
     }
 
     /** Takes over a request that an earlier leader placed but did not answer. */

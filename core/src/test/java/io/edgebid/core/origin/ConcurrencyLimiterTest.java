@@ -3,9 +3,13 @@ package io.edgebid.core.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.ConcurrencyLimiter.Decision;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Outcome;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.DoubleSupplier;
@@ -16,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrencyLimiterTest {
     private record Request(String key, double answerMs) {}
 
-    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
+    private boolean saturated = true;
+    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(() -> saturated);
     private final Queue<Request> openRequests = new PriorityQueue<>(Comparator.comparingDouble(Request::answerMs));
     private final Answer.Builder answer = Answer.newBuilder().setOutcome(Outcome.OUTCOME_PLACED);
     private double nowMs;
@@ -87,11 +92,69 @@ class ConcurrencyLimiterTest {
     }
 
     @Test
+    void ignoresSilentSitesWhileProcessorIsIdle() {
+        saturated = false;
+        answer.setOutcome(Outcome.OUTCOME_REFUSED);
+
+        assertThat(sendRequests(40, 5_000, () -> 1_200)).isEqualTo(200);
+    }
+
+    @Test
     void doesNotCountRoundTripsAsQueueingDelay() {
         answer.setRttMs(200);
         sendRequests(200, 2_000, () -> 420);
 
         assertThat(sendRequests(200, 5_000, () -> 420)).isEqualTo(1_000);
+    }
+
+    @Test
+    void defersEndOfBurstThatStallsHaveStretched() {
+        assertThat(sendRequests(10_000, 10, () -> 900)).isEqualTo(100);
+        for (int stall = 0; stall < 2; stall++) {
+            nowMs += 350;
+            assertThat(sendRequest("deferred-" + stall)).isEqualTo(Decision.DEFER);
+        }
+        long firstSentNanos = Timing.fromMillis(nowMs);
+
+        nowMs += 300;
+        answerDueRequests();
+
+        assertThat(limiter.decideAdmission("deferred-1", firstSentNanos, Timing.fromMillis(nowMs)))
+                .isEqualTo(Decision.ADMIT);
+    }
+
+    @Test
+    void refusesDeferredRequestBeforeItsDeadline() {
+        sendRequests(1_000, 100, () -> 5_000);
+        nowMs += 300;
+        long firstSentNanos = Timing.fromMillis(nowMs);
+
+        assertThat(limiter.decideAdmission("deferred", firstSentNanos, Timing.fromMillis(nowMs + 790)))
+                .isEqualTo(Decision.DEFER);
+        assertThat(limiter.decideAdmission("deferred", firstSentNanos, Timing.fromMillis(nowMs + 810)))
+                .isEqualTo(Decision.REFUSE);
+    }
+
+    @Test
+    void grantsNoNewBurstAllowanceAfterStallInOverload() {
+        DoubleSupplier server = createServer(100);
+        sendRequests(1_000, 5_000, server);
+        nowMs += 600;
+
+        assertThat(sendRequests(1_000, 300, server)).isLessThan(60);
+    }
+
+    private Decision sendRequest(String key) {
+        long nowNanos = Timing.fromMillis(nowMs);
+        limiter.recordArrival(nowNanos);
+        return limiter.decideAdmission(key, nowNanos, nowNanos);
+    }
+
+    private void answerDueRequests() {
+        while (!openRequests.isEmpty() && openRequests.element().answerMs() <= nowMs) {
+            Request request = openRequests.remove();
+            limiter.recordAnswer(request.key(), answer.build(), Timing.fromMillis(request.answerMs()));
+        }
     }
 
     /** Returns the waits, in milliseconds, at a first-in first-out server. */
@@ -102,21 +165,30 @@ class ConcurrencyLimiterTest {
         };
     }
 
-    /** Returns the number of admitted requests. */
+    /** Returns the number of admitted requests, once none is deferred any more. */
     private int sendRequests(int ratePerSecond, int durationMs, DoubleSupplier server) {
+        Map<String, Long> sentNanosByWaitingKey = new LinkedHashMap<>();
         int admittedCount = 0;
-        for (long index = 0; index < (long) ratePerSecond * durationMs / 1_000; index++) {
+        long unsentCount = (long) ratePerSecond * durationMs / 1_000;
+        while (unsentCount > 0 || !sentNanosByWaitingKey.isEmpty()) {
             nowMs += 1e3 / ratePerSecond;
-            while (!openRequests.isEmpty() && openRequests.element().answerMs() <= nowMs) {
-                Request request = openRequests.remove();
-                limiter.recordAnswer(request.key(), answer.build(), Timing.fromMillis(request.answerMs()));
+            long nowNanos = Timing.fromMillis(nowMs);
+            answerDueRequests();
+            if (unsentCount-- > 0) {
+                limiter.recordArrival(nowNanos);
+                sentNanosByWaitingKey.put("key-" + sentCount++, nowNanos);
             }
-            String key = "key-" + sentCount++;
-            if (limiter.tryAdmit(key, Timing.fromMillis(nowMs))) {
-                double waitMs = server.getAsDouble();
-                maxWaitMs = Math.max(maxWaitMs, waitMs);
-                openRequests.add(new Request(key, nowMs + waitMs));
-                admittedCount++;
+            for (var waiting : List.copyOf(sentNanosByWaitingKey.entrySet())) {
+                Decision decision = limiter.decideAdmission(waiting.getKey(), waiting.getValue(), nowNanos);
+                if (decision == Decision.ADMIT) {
+                    double answerMs = nowMs + server.getAsDouble();
+                    maxWaitMs = Math.max(maxWaitMs, answerMs - Timing.toMillis(waiting.getValue()));
+                    openRequests.add(new Request(waiting.getKey(), answerMs));
+                    admittedCount++;
+                }
+                if (decision != Decision.DEFER) {
+                    sentNanosByWaitingKey.remove(waiting.getKey());
+                }
             }
         }
         return admittedCount;

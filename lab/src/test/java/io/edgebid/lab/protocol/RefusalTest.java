@@ -111,7 +111,7 @@ class RefusalTest extends AbstractProtocolTest {
         List<CompletableFuture<ClientReply>> remoteReplies = new ArrayList<>();
         List<CompletableFuture<ClientReply>> localReplies = new ArrayList<>();
         for (int index = 0; index < 80; index++) {
-            remoteReplies.add(city.startSubmit(ORIGIN, createTask("remote-" + index)));
+            remoteReplies.addAll(startSubmissions(ORIGIN, "remote-" + index, 5));
             localReplies.add(city.startSubmit(
                     ORIGIN, createTask("local-" + index).setAcceleratorSlots(0).setMemoryMib(1)));
             city.advanceMillis(40);
