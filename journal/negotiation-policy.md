@@ -104,7 +104,8 @@ by about 7 ms (20 under overload) and the share by 0.2 points, so smaller differ
 - **A second bidder** takes 23 to 72 ms off p99, but nearly doubles the holds (1.95 per placement against 1.08), passes
   the budget of six messages, and loses 0.8 points when fragmented. It stays an option.
 - **Bid revision** gains nothing measurable here. With 1.1 holds per placement, few holds are ever released, so a
-  decline is rarely worth revising. It was not measured with several bidders, where more holds are released.
+  decline is rarely worth revising. With two bidders, where more holds are released, it gains nothing either:
+  `stadium` has a p99 of 139 ms with and without it, and `herding` 167 against 169.
 - **Packing** does not matter with ample capacity. Worst fit loses 1.4 points and 75 ms when fragmented. It gains 2
   points under overload, probably because the share counts tasks and small gaps shut out the large ones. Best fit stays.
 - **Weighting by room squared** is up to 16 ms faster but loses 0.2 points on `stadium`. That is too close to the noise

@@ -63,17 +63,47 @@ It places 96.9% and 96.2% with seeds 101 and 102, as before, and 98.4 to 98.9% w
 task sizes, wrongly: the share of slots is as low, 96.9% and 95.6%. Here the reference is **nearest-first** (1,951 and 1,906
 tasks), and we match farthest-first (1,892 of 1,897, and 1,834 of 1,828). Nearest-first probably wins by sending submissions to
 the room that neighbors' offloads free, which saves outside room for further offloads. It loses 21% on `wide` and 3% on `stadium`, and an
-origin cannot tell these cases apart when the burst starts. Not fixed.
+origin cannot tell these cases apart when the burst starts.
+
+We tested that explanation by sending a submission first to a shedding site with room. These rows have the depletion estimate below.
+
+| A submission prefers shedding sites | `overload`, seeds 101 and 102 | `stadium` p50 / p99, ms | `planetlab` |
+|---|---|---|---|
+| **Never** | 96.9%, 96.0% | 84 / 165 | 65 / 115 |
+| At a scarcity over 0.5 | 96.9%, 96.2% | | |
+| Over 0.25 | 97.2%, 97.0% | 84 / 165 | |
+| Always | 98.9%, 98.5% | 67 / 161 | 49 / 109 |
+
+The explanation holds, and "always" would meet the target and shorten the wait. **We rejected it.** It refills the sites that an operator is
+emptying, even while the rest of the city has ample room, and the placed share does not count that against it. Waiting for signs of scarcity
+is too late to gain much. The miss is the price of relieving the district.
 
 The other 16 shapes of `tools/simulate-shapes` meet every target with both seeds. The lowest share is 98.4%, and the shape
 with small mixed machines rose from 97.7 to 99.3%. The cost is in waits where room is short: p99 rose from 157 to 242 ms on
 the ring, and from 151 to 204 with `--sites 120 --demand 1.5`.
 
-## An unexplained cost on real processes
+## Herding to the far sites
 
 `planetlab`'s p99 on 360 processes was 135 ms at 9329791, before these changes, and 149, 160 and 241 ms after them; the baseline has 143.
-The simulator does not show it. The time until the winning hold grew from about 65 to 105 ms at p99, and messages per request from the
-baseline's 4.0 to 4.7, which suggests more declined rounds.
 
-We guessed at the preference for current hosts, and limited it to a saturated processor. That gave 151, 155 and 157 ms with as many messages,
-so it was not kept. The weight of distance under scarcity is the next suspect.
+We made two mistakes. We first blamed the preference for current hosts; limiting it gave 151, 155 and 157 ms. And we concluded that the
+simulator did not show the cost, from a run that had 126 ms. With three processes a site, as in the benchmark, it has 139 ms.
+Nearly all of the slowest 1% had needed a third or fourth round, in the burst's last four seconds. Every origin steered to the same far
+sites, whose reports were a second or two old. A weight of `exp(k × distance)` overrides any difference in room.
+
+| Change, simulated with seed 1 | p99, ms | Requests with three rounds or more | Messages |
+|---|---|---|---|
+| None | 139 | 49 | 4.69 |
+| No weight of distance | 120 | 11 | 4.37 |
+| ... after the first round | 125 | 28 | 4.58 |
+| k = 4,800 s⁶ | 129 | 25 | 4.49 |
+| k = 16,000 s⁸ | 125 | 11 | 4.35 |
+| A third bidder in the second round | 123 | 21 | 4.81 |
+| Weight `exp(-2 × depletion)` | 123 | 23 | 4.46 |
+| **`exp(-8 × depletion)`** | 115 | 10 | 4.35 |
+| `exp(-30 × depletion)` | 119 | 23 | 4.44 |
+
+**Depletion** extrapolates a site's last reports: the multiple of its reported room that it has lost since, if it kept filling as in the second
+before. We chose it as the best row, and because it corrects the stale estimate and leaves the steering that `wide` needs. `wide` rose from 96.9 to
+97.3%; with k = 4,000 s⁴ it had 97.4%. `stadium` and `herding` stayed within 6 ms at p99. The kept form tracks only the scarcest resource and shares
+the exponent of the steering: 117, 119 and 121 ms with three seeds. On 360 processes, one pair of runs gave 169 ms before and 139 ms after.
