@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.edgebid.api.ApiException;
-import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.InvalidInputException;
@@ -109,9 +108,6 @@ final class CallExecution<T> implements RetryLoop.Environment {
         if (response.status() == 200) {
             T value = parseBody(response, call.responseType());
             selector.recordSuccess(nodeIndex, response.leader(), System.nanoTime());
-            if (value instanceof PlacementAnswer answer && "overloaded".equals(answer.reason())) {
-                selector.recordOverload(System.nanoTime());
-            }
             result.complete(value);
             return;
         }

@@ -23,10 +23,6 @@ public final class NodeSelector {
     /** Applies while the node answers other requests: the site is slow, and a duplicate would only add load. */
     private static final long SLOW_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
-    // A site that has refused a request as overloaded answers in batches, and every duplicate lengthens the gaps.
-    private static final long OVERLOAD_EXTRA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long OVERLOAD_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     // A token bucket. Duplicating every open request would keep an overloaded site overloaded.
     private static final int DUPLICATE_BURST_COUNT = 16;
     private static final long DUPLICATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -39,14 +35,12 @@ public final class NodeSelector {
     private int preferredIndex;
     private long nextDuplicateNanos;
     private long backlogEndNanos;
-    private long overloadEndNanos;
 
     public NodeSelector(int nodeCount, long nowNanos) {
         avoidedUntilNanos = new long[nodeCount];
         Arrays.fill(avoidedUntilNanos, nowNanos);
         lastSuccessNanos = avoidedUntilNanos.clone();
         backlogEndNanos = nowNanos;
-        overloadEndNanos = nowNanos;
         openAttemptCounts = new int[nodeCount];
         nextDuplicateNanos = nowNanos - DUPLICATE_BURST_COUNT * DUPLICATE_INTERVAL_NANOS;
     }
@@ -108,11 +102,6 @@ public final class NodeSelector {
         }
     }
 
-    /** Records a refusal with the reason {@code overloaded}. */
-    public void recordOverload(long nowNanos) {
-        overloadEndNanos = nowNanos + OVERLOAD_RETENTION_NANOS;
-    }
-
     public void recordFailure(int index, long nowNanos) {
         avoidedUntilNanos[index] = nowNanos + AVOIDANCE_NANOS;
         dropPreference(index);
@@ -123,10 +112,8 @@ public final class NodeSelector {
      * otherwise the nanoseconds after which to ask again.
      */
     public long requestDuplicate(int index, long attemptNanos, long nowNanos) {
-        long extraNanos = nowNanos - overloadEndNanos < 0 ? OVERLOAD_EXTRA_TIMEOUT_NANOS : 0;
-        long silentSinceNanos = lastSuccessNanos[index] + SILENCE_TIMEOUT_NANOS + extraNanos;
-        long delayNanos = Math.min(
-                silentSinceNanos - nowNanos, attemptNanos + SLOW_ATTEMPT_TIMEOUT_NANOS + extraNanos - nowNanos);
+        long silentSinceNanos = lastSuccessNanos[index] + SILENCE_TIMEOUT_NANOS;
+        long delayNanos = Math.min(silentSinceNanos - nowNanos, attemptNanos + SLOW_ATTEMPT_TIMEOUT_NANOS - nowNanos);
         if (delayNanos > 0) {
             return delayNanos;
         }

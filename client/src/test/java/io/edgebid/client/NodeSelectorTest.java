@@ -30,20 +30,6 @@ class NodeSelectorTest {
     }
 
     @Test
-    void duplicatesLaterWhileTheSiteIsOverloaded() {
-        long millisecond = Duration.ofMillis(1).toNanos();
-        selector.recordOverload(0);
-
-        assertThat(selector.requestDuplicate(0, 0, 300 * millisecond)).isEqualTo(500 * millisecond);
-        assertThat(selector.selectNode(excluded, 300 * millisecond)).isZero();
-        assertThat(selector.requestDuplicate(0, 0, 800 * millisecond)).isZero();
-
-        selector.recordSuccess(0, true, 2_000 * millisecond);
-        assertThat(selector.requestDuplicate(0, 2_000 * millisecond, 2_300 * millisecond))
-                .isZero();
-    }
-
-    @Test
     void spreadsAttemptsOverHealthyFollowersWhileTheLeaderIsBusy() {
         for (int count = 0; count < 500; count++) {
             assertThat(selector.selectNode(excluded, 0)).isZero();

@@ -8,7 +8,6 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
-import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.node.platform.EventQueue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -92,9 +91,6 @@ final class SimulatedClient {
             } else {
                 selector.recordSuccess(
                         nodeIndex, nodes.get(nodeIndex).getStatus().leader(), nanoTime());
-                if (reply.getAnswer().getReason() == RefusalReason.REFUSAL_REASON_OVERLOADED) {
-                    selector.recordOverload(nanoTime());
-                }
                 finish(reply);
             }
             retryLoop.finishAttempt(nodeIndex, /* repeatable= */ false);
