@@ -32,6 +32,10 @@ public final class SchedulingDelay {
         return Math.clamp(averageNanos / SATURATED_DELAY, 1, MAX_TIMEOUT_FACTOR);
     }
 
+    public boolean isBusy() {
+        return averageNanos > IDLE_DELAY;
+    }
+
     public boolean isSaturated() {
         return averageNanos > SATURATED_DELAY;
     }

@@ -202,8 +202,8 @@ final class LogStore {
         return memberships.reversed().stream().limit(2).toList();
     }
 
-    boolean needsCompaction() {
-        return file != null && entryBytes > Math.max(MIN_COMPACTION_BYTES, snapshotBytes);
+    boolean needsCompaction(long allowanceBytes) {
+        return file != null && entryBytes > Math.max(MIN_COMPACTION_BYTES, snapshotBytes) + allowanceBytes;
     }
 
     boolean isDiskSlow() {

@@ -40,6 +40,9 @@ final class RaftMember {
     /** Limits the elections at a site whose disks are all slow. */
     private static final long MIN_TRANSFER_INTERVAL_NANOS = 30_000_000_000L;
 
+    /** With a fraction of a core a snapshot blocks the event loop for seconds, so the log may first grow by this. */
+    private static final long BUSY_ALLOWANCE_BYTES = 32 << 20;
+
     private final LocalNode local;
     private final GroupId group;
     private final RaftScheduler scheduler;
@@ -234,7 +237,7 @@ final class RaftMember {
     void compactLog() {
         // With snapshots closer than the entries that it retains, MicroRaft moves its log head back onto freed entries.
         long entryCount = getState().lastApplied() - getState().log().snapshotIndex();
-        if (local.getStore().needsCompaction()
+        if (local.getStore().needsCompaction(scheduler.isProcessorBusy() ? BUSY_ALLOWANCE_BYTES : 0)
                 && entryCount > RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(local.getSnapshotEntryCount())) {
             var _ = node.takeSnapshot();
         }

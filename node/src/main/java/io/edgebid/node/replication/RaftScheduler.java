@@ -113,6 +113,10 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         return TimeUnit.MILLISECONDS.toNanos(millis() - timestampMillis) / TIME_SCALE;
     }
 
+    boolean isProcessorBusy() {
+        return schedulingDelay.isBusy();
+    }
+
     boolean isHeartbeatRunning() {
         return heartbeatRunning;
     }

@@ -4,6 +4,7 @@ import io.edgebid.api.NodeHealth.Reason;
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.gateway.Gateway;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.SchedulingDelay;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
@@ -46,6 +47,7 @@ public final class Node implements NodeService, FrameReceiver {
     private final ReplicatedLog log;
     private final Worker worker;
     private final Gateway gateway;
+    private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private Directory directory;
     private @Nullable LeaderRuntime leadership;
     private @Nullable NodeId leader;
@@ -184,6 +186,10 @@ public final class Node implements NodeService, FrameReceiver {
         return worker.listRunningAssignments();
     }
 
+    public boolean isProcessorBusy() {
+        return schedulingDelay.isBusy();
+    }
+
     public long getLeaseExpiryCount() {
         return worker.getLeaseExpiryCount();
     }
@@ -259,7 +265,11 @@ public final class Node implements NodeService, FrameReceiver {
     private void stepWorker() {
         if (!stopped) {
             worker.step(loop.nanoTime());
-            loop.schedule(Worker.STEP_INTERVAL, this::stepWorker);
+            long dueNanos = loop.nanoTime() + Worker.STEP_INTERVAL;
+            loop.schedule(Worker.STEP_INTERVAL, () -> {
+                schedulingDelay.addSample(dueNanos, loop.nanoTime());
+                stepWorker();
+            });
         }
     }
 

@@ -110,7 +110,7 @@ public final class NodeServer {
 
     public void start() {
         var _ = ProtocolWarmUp.exerciseProtocol(config.settings().policy());
-        new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc).start();
+        new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc, node::isProcessorBusy).start();
         Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
         apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();

@@ -170,6 +170,22 @@ class SiteLogTest {
     }
 
     @Test
+    void postponesSnapshotWhileTimersRunLate() throws IOException {
+        SimulatedNode leader = awaitIdleLeader();
+        for (int index = 0; index < 100; index++) {
+            site.schedule(index * 30L * SimulatedSite.MILLISECOND, () -> leader.pause(25 * SimulatedSite.MILLISECOND));
+        }
+        site.runFor(1000);
+
+        site.commitEntries(20, SiteLog.MAX_ENTRY_BYTES - 16);
+        site.runFor(1000);
+        assertThat(leader.disk.openFile("log").readAll().length).isGreaterThan(5 << 20);
+
+        site.runFor(4000);
+        assertThat(leader.disk.openFile("log").readAll().length).isLessThan(4 << 20);
+    }
+
+    @Test
     void rejectsOversizedEntryAndIgnoresMalformedMessage() {
         SimulatedNode leader = awaitIdleLeader();
         assertThatThrownBy(

@@ -18,8 +18,18 @@ class HeapTrimmerTest {
     }
 
     @Test
+    void allowsMoreGrowthWhileTheProcessorIsBusy() {
+        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES, () -> true).start();
+
+        assertThat(checkHeap(100 << 20)).isEqualTo(100 << 20);
+        assertThat(checkHeap(100 << 20)).isEqualTo(100 << 20);
+        assertThat(checkHeap(150 << 20)).isEqualTo(150 << 20);
+        assertThat(checkHeap(150 << 20)).isEqualTo(LIVE_BYTES);
+    }
+
+    @Test
     void collectsAHeapThatNeverStopsGrowing() {
-        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES).start();
+        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES, () -> false).start();
 
         assertThat(checkHeap(20 << 20)).isEqualTo(20 << 20);
         assertThat(checkHeap(40 << 20)).isEqualTo(40 << 20);
@@ -29,7 +39,7 @@ class HeapTrimmerTest {
 
     @Test
     void collectsModerateGrowthOnceItHasStopped() {
-        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES).start();
+        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES, () -> false).start();
 
         assertThat(heapBytes).isEqualTo(LIVE_BYTES);
         assertThat(checkHeap(105)).isEqualTo(105);
