@@ -78,6 +78,10 @@ public final class TaskTable {
         return byHost.containsGroup(host);
     }
 
+    public int countPlacedAt(String host) {
+        return byHost.countRows(host);
+    }
+
     public List<TaskRecord> listPlacedAt(String host) {
         return byHost.listRows(host);
     }

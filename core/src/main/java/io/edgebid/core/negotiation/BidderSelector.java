@@ -31,6 +31,10 @@ final class BidderSelector {
     private static final double HOST_AFFINITY = 50;
 
     private static final int MAX_AFFINITY_TASK_COUNT = 8;
+
+    /** The room at a host of this many of an origin's tasks is probably what that origin's own tasks have freed. */
+    private static final int MAJOR_HOST_TASK_COUNT = 16;
+
     private static final double LIKELY_ROOM = 0.75;
     /**
      * A report that a site is full or shedding is believed for this long per site within the limit. That bounds the rate
@@ -72,6 +76,7 @@ final class BidderSelector {
     private final NegotiationPolicy policy;
     private final Steering steering;
     private final Map<Peer, Integer> batchTaskCounts = new HashMap<>();
+    private final Map<Long, Peer> batchBiddersByLimitNanos = new HashMap<>();
 
     BidderSelector(
             LeaderContext context,
@@ -90,9 +95,32 @@ final class BidderSelector {
 
     void startBatch() {
         batchTaskCounts.clear();
+        batchBiddersByLimitNanos.clear();
     }
 
+    /** A batch fills a major host before it draws again, which saves envelopes and scans (journal/single-origin.md). */
     Selection selectBidders(Negotiation negotiation, boolean burst) {
+        if (negotiation.roundCount > 0 || policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
+            return drawBidders(negotiation, burst);
+        }
+        Peer previous = batchBiddersByLimitNanos.get(negotiation.limitNanos);
+        if (previous != null
+                && context.getLedger().getTasks().countPlacedAt(previous.getId()) >= MAJOR_HOST_TASK_COUNT
+                && isEligible(negotiation, previous)
+                && assess(negotiation, previous, 0) == Prospect.LIKELY
+                && previous.getLoad().estimateRoom(negotiation.resources, context.getNowNanos()) >= LIKELY_ROOM) {
+            batchTaskCounts.merge(previous, 1, Integer::sum);
+            return new Selection(List.of(previous), false);
+        }
+        Selection selection = drawBidders(negotiation, burst);
+        if (selection.bidders().size() == 1) {
+            batchBiddersByLimitNanos.put(
+                    negotiation.limitNanos, selection.bidders().getFirst());
+        }
+        return selection;
+    }
+
+    private Selection drawBidders(Negotiation negotiation, boolean burst) {
         List<Weighted> likely = new ArrayList<>();
         List<Weighted> unlikely = new ArrayList<>();
         boolean worthWaiting = false;
@@ -167,10 +195,14 @@ final class BidderSelector {
                 policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8
                         ? peers.listNearestCandidates(MAX_BIDDER_COUNT)
                         : peers.getCandidates());
-        addressees.removeIf(peer -> !negotiation.isWithinLimit(peer)
-                || negotiation.isSource(peer)
-                || !negotiation.demand.allowsSite(peer.getSite()));
+        addressees.removeIf(peer -> !isEligible(negotiation, peer));
         return addressees;
+    }
+
+    private static boolean isEligible(Negotiation negotiation, Peer peer) {
+        return negotiation.isWithinLimit(peer)
+                && !negotiation.isSource(peer)
+                && negotiation.demand.allowsSite(peer.getSite());
     }
 
     private Prospect assess(Negotiation negotiation, Peer peer, long validityNanos) {
