@@ -80,6 +80,8 @@ def end_with_room_at_origins(record):
 # Each rule, and a function that damages a record so that the rule must report it.
 RECOVERY_DAMAGES = {"recovery.machine_loss": backdate_faults}
 EVENT_DAMAGES = {
+    "P5.admission_before_expiry": lambda record: update_rows(
+        select_rows(itertools.chain(*record.ledgers.values()), event="hold")[::2], time_us=0),
     "events.unavailable": lambda record: update_rows(record.streams, complete=False),
     "events.unsignalled_gap": lambda record: get_lines(record).pop(5),
     "events.needless_gap": lambda record: get_lines(record).insert(5, {"type": "gap", "reason": "unknown_cursor"}),
@@ -96,7 +98,7 @@ EVENT_DAMAGES = {
     "events.history": lambda record: update_rows(select_answers(record, "history"), events=[], truncated=False),
     "events.refusal_list": lambda record: update_rows(select_answers(record, "refusals"), refusals=[], retained_since=None),
     "api.reason.unmeasured_candidate": lambda record: update_rows(
-        itertools.chain(*(answer.get("candidates", ()) for answer in select_answers(record, "offload"))), rtt_ms=None),
+        select_answers(record, "offload"), reason="no_capacity", candidates=[{"site": "site-0", "reason": "held"}]),
     "api.reason.site_unreachable": lambda record: (
         record.faults.clear(), update_rows(select_answers(record, "offload"), reason="site_unreachable")),
     "api.unknown_with_200": lambda record: select_answers(record, "offload")[0].update(outcome="unknown"),

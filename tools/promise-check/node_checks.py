@@ -109,10 +109,11 @@ def check_executions(findings, city, tasks, executions, describe_faults, clock_e
         findings.require(usage.apply_change(run.site, run.machine, tasks[run.task], sign), "P1.executions", run)
 
 
-def check_ledgers(findings, city, ledgers, end_us, lacked_quorum):
+def check_ledgers(findings, city, ledgers, end_us, lacked_quorum, was_in_flight=lambda site, line: False):
     """Returns the final Usage and each task's commit lines, with `site` and `release_us` added.
 
     lacked_quorum(site, start_us, end_us) excuses an overdue hold, but never an admission before its release.
+    was_in_flight(site, line) excuses that: a line has the time of its commit, not of its admission.
     """
     usage, commits, hold_ages_ms = Usage(city), collections.defaultdict(list), []
 
@@ -142,7 +143,8 @@ def check_ledgers(findings, city, ledgers, end_us, lacked_quorum):
                 continue
             overdue = [hold for hold in live.values()
                        if hold["event"] == "hold" and line["time_us"] - hold["time_us"] > HOLD_LIMIT_US]
-            findings.require(not overdue, "P5.admission_before_expiry", site, line, overdue[:1])
+            findings.require(not overdue, "P5.admission_before_expiry", site, line, overdue[:1],
+                             excuse=overdue and was_in_flight(site, line) and "in flight when the quorum was lost")
             findings.require(usage.apply_change(site, line["machine"], line, 1), "P1.ledger", site, line)
             live[line["id"]] = line | {"site": site, "release_us": math.inf}
             if line["event"] == "commit":

@@ -123,7 +123,7 @@ class SessionChecker:
         node_checks.check_execution_files(findings, record.execution_files, record.was_paused)
         node_checks.check_executions(findings, record.city, self.tasks, self.executions, record.describe_faults)
         _, commits = node_checks.check_ledgers(
-            findings, record.city, record.ledgers, record.summary["end_us"], record.lacked_quorum)
+            findings, record.city, record.ledgers, record.summary["end_us"], record.lacked_quorum, self._was_in_flight)
         node_checks.check_commitments(findings, self.tasks, self.executions, commits)
         usage = node_checks.compute_usage(record.city, self.tasks, commits, record.summary["end_us"])
         check_events(self)
@@ -154,6 +154,16 @@ class SessionChecker:
     def list_placed_submissions(self, task):
         return [decision for decision in self.decisions[task]
                 if (decision["op"], decision["answer"]["outcome"]) == ("submit", "placed")]
+
+    def _was_in_flight(self, site, line):
+        """Returns whether the ledger line follows a lost quorum, at whose start its task was being placed."""
+        intervals = [(call["sent_us"], call["answered_us"]) for call in self.record.calls
+                     if "key" in call and call.get("task") == line["task"]]
+        # The winner's commit follows the origin's decision.
+        intervals += [(parse_time_us(event) - event["move"]["decision_ms"] * 1000, parse_time_us(event) + SECOND_US // 4)
+                      for event in self.events[line["task"]] if "move" in event]
+        return any(len(fault["nodes"]) > 1 and start_us <= fault["in_force_us"][0] <= end_us
+                   for fault in self.record.find_faults(line["time_us"], line["time_us"], site) for start_us, end_us in intervals)
 
     def _collect_decisions(self):
         """Yields the first definite answer for each key and task, and requires every duplicate to equal it."""
