@@ -44,6 +44,15 @@ about 950 MiB, in an old generation of two thirds of the heap. That case was not
 Idle RSS with the AOT cache, six nodes, three alternating runs: 122.7 to 124.0 MiB at 256 MiB, 123.7 to 124.5 MiB at 2 GiB.
 A node under uninterrupted load now accumulates more garbage before a full collection.
 
+### Snapshots of a full ledger
+
+At those limits a snapshot still took 250 to 350 ms on every voter, so it could outlast the leader timeout. Each successor then lost
+leadership during its own snapshot and ledger copy, which stalled the site for up to 2.1 s.
+
+`SnapshotEncoder` now reuses the bytes of each block of unchanged rows, and a new leader copies the task and outcome tables
+directly. No snapshot then took over 200 ms. One pause remains: a full collection with 90 to 120 MiB live took 310 to 500 ms, and
+on the leader each over about 330 ms cost one failover, with waits of 0.6 s.
+
 ## Assumptions
 
 Netty's transport was read at 4.2.21. Its handler and codec sources were available only in other versions.
@@ -99,5 +108,5 @@ defect. In the log reader, a length near 2^31 with a valid header checksum overf
 |---|---|
 | A machine with 1,024 tasks looked free to `RoomMaker` and to other sites, so a refusal waited for the deadline | It counts as full for both |
 | `RoomMaker` scanned all reservations per unplaced request, and `Shedder` and `Drainer` per tick | `ScanBudget`: 100,000 rows a second each. Up to 10,000 rows are still scanned at every tick. The gain was not measured |
-| `MovePlanner` scans the remote and pending tasks per tick, and `ReturnPlanner` sorts the remote ones per second | Kept: now at most 20,000 |
+| `MovePlanner` scans the remote and pending tasks per tick, and `ReturnPlanner` sorts the remote ones per second | At most 20,000. Later, a bound on each host's latency limits removed the scan for a healthy link, and only tasks that can return are sorted |
 | Open submissions do not count toward an origin's limits | Kept: admission control bounds the excess |

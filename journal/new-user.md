@@ -55,8 +55,8 @@ were two changed site ids, `HARBOR` and `harbor.`, which are valid and taken as 
 
 - **An almost empty city refused 301 of about 1,130 offloads** as `no_capacity`. One offload makes a site count as shedding
   for 0.4 s, a shedding site declines running tasks, and the three clients often offloaded together. The rule prevents
-  swaps in a burst, so it is now documented. Exempting lightly loaded sites would need the burst benchmarks again.
+  swaps in a burst. Lightly loaded sites were [exempted later](self-management.md#decisions).
 - After `site remove`, the removed site stays a candidate until the new files are copied. Offloads that the only other
   site declined were meanwhile refused as `site_unreachable` instead of `no_capacity`.
 - With several hosts' directories on one machine and the same ports, `cluster start` takes another host's node for its
-  own and reports success, although its nodes could not bind.
+  own and reports success, although its nodes could not bind. Fixed later: it now checks the process id.

@@ -22,6 +22,13 @@ of their own.
 **Returns stop at the low watermark.** Letting tasks return whenever the origin is under it would undo the last move of
 every episode, since shedding ends just under it.
 
+**One eviction attempt per overload.** Between the watermarks, a task whose eviction was refused is not tried again. At first that
+refusal counted for as long as the task stayed, so later shedding stopped above the low watermark.
+
+**An offload marks a site as shedding only above half load.** At first every offload did. In an almost empty city, sites that offloaded
+together then declined each other's tasks: [301 of about 1,130 offloads](new-user.md#left-as-it-is) were refused. With the threshold,
+simulated `stadium` and `herding` gave the same figures as without it.
+
 ## What each part gains
 
 Simulated, 120 sites of three processes, one run each, no violation.
