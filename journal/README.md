@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Events, history and refusals](events.md)
 - [Transport](transport.md)
 - [Processor time in a burst](burst-cpu.md)
+- [Throughput of one origin](single-origin.md)
 - [A node's CPU time and memory](node-cpu.md)
 - [Memory when idle and under repeated bursts](node-memory.md)
 - [JVM flags and the launcher](jvm-flags.md)
