@@ -35,7 +35,7 @@ are not a controlled comparison. Each is one run. A rejoin includes the JVM's st
 
 A larger heap alone does not work. Lower limits alone do for small records, with full collections of 0.4 s. We chose both:
 the [limits](../docs/protocol.md#limits) of the last five rows, past which the median refusal took 13 to 50 ms, and 2 GiB.
-The stall in the third run was not explained, and did not recur.
+The stall in the third run is [explained below](#the-stall-with-a-full-ledger).
 
 The heap must be that large because checkpoints grow after admission. The byte limit then refuses new tasks, but dropping
 a checkpoint would lose work. The worst case is the 533 MiB above, a second snapshot and a snapshot's worth of entries:
@@ -52,6 +52,32 @@ leadership during its own snapshot and ledger copy, which stalled the site for u
 `SnapshotEncoder` now reuses the bytes of each block of unchanged rows, and a new leader copies the task and outcome tables
 directly. No snapshot then took over 200 ms. One pause remains: a full collection with 90 to 120 MiB live took 310 to 500 ms, and
 on the leader each over about 330 ms cost one failover, with waits of 0.6 s.
+
+### The stall with a full ledger
+
+One site of three processes on 4 cores got 1,000 submissions a second: 30,000 that ended, 20,000 that kept running, then
+refusals. A probe timed each node's event loop. The stall recurred as a chain of three elections:
+
+1. Every 4 s a snapshot blocked the leader for 200 to 360 ms. Past about 320 ms it was deposed.
+2. Its successor reached the same snapshot index and then copied the ledger. That took 770 ms, so it was deposed too.
+3. The third voter did the same, and then had a full collection of 470 ms. Requests waited 2.08 s.
+
+Serialization had 95% of a snapshot's profile samples, and writing the 16 MB file the rest. So `SnapshotEncoder` now reuses the
+bytes of every block of about 127 rows in which no row has changed. A new leader copies the task and outcome tables'
+maps instead of applying each row again. We did not try serializing on another thread, which needs lazy chunks in the Raft log.
+
+| Build | Duration | `unknown` | Longest wait | Leader changes | Loop blocked over 200 ms |
+|---|---|---|---|---|---|
+| Before, and with more frequent full collections | 150 s | 126 | 2.08 s | 9 | Not counted |
+| After | 150 s | 0 | 0.70 s | 2 | 5 times |
+| Before | 120 s | 125 | 1.95 s | 4 | 19 |
+| After | 120 s | 0 | 1.05 s | 2 | 5 |
+| Before | 120 s | 0 | 1.42 s | 4 | 26 |
+| After | 120 s | 0 | 1.14 s | 3 | 10 |
+
+The two changes were not measured separately, and the host's load average was 20 to 320. Each remaining leader change followed
+a full collection of 320 to 500 ms. Rows that change between snapshots, as checkpoints do, gain nothing, and the encoder keeps
+their previous versions until the next snapshot. That case was not measured, and adds to the worst-case heap above.
 
 ## Assumptions
 

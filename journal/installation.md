@@ -54,6 +54,10 @@ restart were connections queued at a port that was bound during the warm-up. The
 run, restarting the clients' first node delayed no request beyond 0.4 s; the 1.09 s came during another node's start, at a
 load average of 250.
 
+A later reading found no race in the reload. Files load on their own thread and apply in one task of the event loop, an
+unchanged directory starts no term, and no step answers 503. Replacing the token file 33 times under 200 submissions a second
+placed all 9,128, each within 0.3 s, with no leader change. The wait of 2.34 s is 0.47 s past the node's own deadline, which suggests a host stall.
+
 From the signal until the task ran again took 0.14 to 0.17 s with SIGTERM and 2.7 to 3.2 s with SIGKILL (six of each,
 alternating). Stopping a whole site at once now takes 2.4 s, since nobody is left to acknowledge the release.
 

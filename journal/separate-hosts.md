@@ -68,7 +68,7 @@ Other findings:
 - The report counted 429 tasks as stopped without a fault. They had restarted and stopped while the hosts shut down one after
   another, 20 s after the run. Downtimes now leave out executions that start after the run, and the count is 0.
 - A declared fault could name only whole hosts. It now takes `nodes`.
-- Not fixed: the first run's logs have about 11,000 TLS handshake timeouts, although every connection was open before the preload.
+- The first run's logs have about 11,000 TLS handshake timeouts, although every connection was open before the preload.
   They also have 175 stack traces of a name resolution that finished after the node's event loop had stopped.
 
 ## Repeated on 89bc381
@@ -103,7 +103,7 @@ None of the 2,616 that followed another overlapped it, the shortest gap was 40 m
 | 50 tasks took over 10 s to recover from a lost host | Their origin was cut off 1 s later. They ran 1.3 s after the heal. The report counts them in `host_site_loss_ms`, since the origin kept its quorum. |
 | 8 tasks took 14 s to recover from a lost machine | The host's other machines were full, so it returned them to their origin, which had no power. It had room again 1 s later, but only the origin can place a returned task. The process run had 2 such waits, which we did not examine. |
 | One task ran again after it completed | It completed 3.1 s after its host was cut off: an inherent limit. |
-| A cut-off origin refused 12 and 4 requests as `overloaded`, at 18 requests a second | Presumably its open negotiations filled the admission limit. `site_unreachable` would tell the operator more. |
+| A cut-off origin refused 12 and 4 requests as `overloaded`, at 18 requests a second | Its open negotiations filled the admission limit, as the simulator confirmed. Such a request now runs locally or is refused as `site_unreachable`. |
 
 ### The whole city
 
@@ -117,7 +117,11 @@ The same layout as before. The city was ready in about 100 s, and the hosts used
 | `stadium-machine-faults` | 98.7% | 130 ms | 620 ms | 885 ms | 79 ms | 4.50 | 0 |
 
 The wait is no better than on d9bf13e. Each fault hit a leader within 50 ms of its time. All but one of the 131 uncounted requests
-had the 20 ms limit. Still not fixed: each run logged 19,000 to 24,500 TLS handshake timeouts.
+had the 20 ms limit. Each run logged 19,000 to 24,500 TLS handshake timeouts.
+
+Dials already had a concurrency limit and backoff. But a node bound its peer port before its warm-up and accepted only after it, so
+dials to a slow starter waited 10 s in its accept queue. It now listens after the warm-up. Restarting 9 of 15 nodes on one core
+logged 161 timeouts before and none after, and took 69 to 70 s either way. The whole city was not started again for this comparison.
 
 ### Throughput: five runs, all with violations
 
