@@ -219,8 +219,8 @@ Each session ran alone on 4 cores, with 3 to 5 sites and 18 to 100 requests a se
 | 2. A node exited, blaming user namespaces, if its watchdog took over 3 s to start | Fixed |
 | 3. A submission got 409 while another of that id was undecided, and kept it after that one was refused | Fixed: `task_busy` |
 | 4. An origin with silent peers refused as `overloaded` at 40 requests a second | 156 refusals, and 61 with a higher limit |
-| 5. An origin revoked the lease of a host whose bids it was receiving, under outages of at most 0.6 s. Only lease requests count as contact, and a host whose lease confirms renew does not retry them. No rule detects it | Open on c3797c1 |
-| 6. A refusal said `site_unreachable` with no silent candidate, just after a partition and a slow link | Not traced |
+| 5. An origin revoked the lease of a host whose bids it was receiving, under outages of at most 0.6 s. Only lease requests count as contact, and a host whose lease confirms renew does not retry them. No rule detects it | Fixed: a status of a running task counts as contact |
+| 6. A refusal said `site_unreachable` with no silent candidate, just after a partition and a slow link | From reading: a host counts as unreachable while its lease is revoked, here by finding 5. Documented |
 
 A **slow stop** is an `api.duration_not_carried` in which a process took over 200 ms to end. In seeds 214, 218 and 226 that was at most 411 ms,
 within `stop_timeout_ms`; in the last two, 12 to 34 processes were launching. The rule is unchanged, since it found the lost SIGTERM.

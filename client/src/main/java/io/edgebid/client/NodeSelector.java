@@ -15,8 +15,7 @@ public final class NodeSelector {
     static final int MAX_PREFERRED_ATTEMPT_COUNT = 64;
 
     // That also takes a rate above one first attempt per interval, until the excess adds up to the threshold. At a
-    // lower
-    // rate the attempts are open because the site is slow, and busy followers would slow its commits further.
+    // lower rate the site itself is slow, and busy followers would slow its commits further.
     private static final long ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SPREAD_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

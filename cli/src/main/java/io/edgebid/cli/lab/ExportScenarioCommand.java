@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
                 "Captures a live city as a scenario: capacities, policies, running tasks and measured round trips.",
         footer = {
             "%nExamples:",
-            "  edgebid scenario export --dir city --output scenarios/now",
+            "  edgebid scenario export --dir runs/city --output scenarios/now",
             "  edgebid simulate scenarios/now --burst 3000 --output runs/plan"
         })
 final class ExportScenarioCommand extends QueryCommand {

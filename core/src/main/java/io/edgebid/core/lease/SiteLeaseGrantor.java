@@ -98,6 +98,14 @@ public final class SiteLeaseGrantor {
         monitor.recordContact();
     }
 
+    /** A host whose lease is being renewed by confirms does not retry lost requests, so its replies count as contact. */
+    public void recordStatus(String host) {
+        HostMonitor monitor = monitorsByHost.get(host);
+        if (monitor != null) {
+            monitor.recordContact();
+        }
+    }
+
     public void handleWitnessReply(String witness, WitnessReply reply) {
         Generation generation =
                 context.getLedger().findGrantedGeneration(reply.getLease().getHost());

@@ -101,6 +101,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             }
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
                 if (current) {
+                    leases.recordStatus(site);
                     recordProgress(task, status);
                 }
             }

@@ -105,6 +105,24 @@ class SiteLeaseTest extends AbstractProtocolTest {
     }
 
     @Test
+    void hostThatKeepsStartingTasksIsNotRevokedForLostLeaseRequests() {
+        CityFixture.Builder builder =
+                CityFixture.builder().addSite(ORIGIN, 3, 0).addSite(createSiteWithOneWorker(HOST, 8));
+        createIds("witness", 3).forEach(site -> builder.addSite(site, 3, 0));
+        city = builder.startCity();
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), HOST);
+        FrameCapture lostRequests = city.interceptFrames(hasMessage(message -> message.hasLeaseRequest()));
+
+        for (String taskId : createIds("short", 24)) {
+            var _ = city.startSubmit(ORIGIN, createTask(taskId).setDurationMs(100));
+            city.advanceMillis(330);
+        }
+
+        assertThat(lostRequests.listFrames()).hasSizeGreaterThan(4);
+        assertNeverInterrupted();
+    }
+
+    @Test
     void silentWitnessIsReplaced() {
         placeTaskAtHost(createTask(TASK));
         List<String> original = awaitWitnesses();
