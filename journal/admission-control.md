@@ -127,3 +127,73 @@ was answered up to 1.9 s after its commit, at the median of one second. Both job
 The other jobs were not controlled, so the first two rows do not isolate the gain. The last row was our mistake in scheduling. `cluster up` gives each
 node a session, and Linux's autogroups probably gave each of those the weight of the whole benchmark. A `planetlab` run during that city's start lost
 1,419 leases within 5 s and had 10 unstarted placements. Both runs show that lease renewals still have no priority under starvation.
+
+## The collapse past saturation
+
+### Method
+
+12 sites and 36 processes on 3 cores, with the driver on 4 others, of a shared 32-core virtual machine. They saturate at about 1,500
+submissions a second. To save start-ups, one city ran several phases of 4 to 6 s, each a step from idle, in a temporary build that had
+counters and read its settings from a file. **Each figure is one phase.** The first overload of a city also compiles code, and the last
+ones meet snapshots, so equal settings gave 0 to thousands of violations. Only large or repeated differences mean anything.
+
+The unchanged build placed 1,458 of 1,500 a second, 326 of 3,000 and 139 of 6,000, with 752 and 1,328 executions stopped by lapsed leases.
+
+### Causes
+
+1. **Declines.** Slow handovers keep holds for longer, so the sites fill with holds. Each round of declines then doubled the next.
+   One second had 11,795 announcements for 1,371 new negotiations, and 9,891 declines as `held`.
+2. **The burst allowance.** 500 ms at four times saturation is 2 s of work. A stall or a batch of answers also renewed the allowance,
+   about twice a second over the 12 origins, in the middle of an overload.
+3. **Pauses.** A busy thread gets about a tenth of a core, so a snapshot or a full collection stopped its node for 0.5 to 2 s, and the
+   longest stall took 3.3 s. Elections followed, and the new leaders' compilers took a tenth of all processor time.
+4. **Busy followers.** A follower that mostly sleeps is scheduled within about 10 ms. Once the client spread its requests over the
+   followers, the slowest commit of a typical half second rose from 60 ms to 350.
+5. **The driver**, at full size. In the run with 23,523 violations, `unknown` came up to 6.3 s after a request was due, although the
+   client's timer is 1.98 s. Its threads were therefore up to 4.3 s behind. Here it took 0.1 to 0.25 ms a request.
+
+The wrong guess was that lease renewals need priority. They share the commits of everything else, and leases lapsed in phases with stalls
+of about a second or more. A stopped thread has no order to change, so neither priorities nor bounded reads were built.
+
+### Each change by itself
+
+Placed per second, then violations. Rows with different "without" figures are from different builds.
+
+| Change | Load | Without | With | Kept |
+|---|---|---|---|---|
+| At most two rounds while the origin refuses requests | 2x | 1,303; 143 | 1,504; 1 | Yes |
+| One bidder per round on a saturated host | 2x | 1,303; 143 | 1,335; 177, with half the announcements | Only while it refuses, so that `herding` is unchanged |
+| An allowance of 200 ms | 2x | 1,303; 143 | 1,396; 13 | As 300 ms and deferral: `herding` takes over 200 ms to arrive |
+| Those three, a rarer renewal of the allowance, no early `started: false`, and longer Raft timeouts | 2x | 1,303; 143 | 1,676; 0 | All but the last; the last three were not measured alone |
+| Deferral for 700 ms, on top of that row | 2x | 1,676; 0 | 1,514; 0, as a first overload. At 4x: 583; 9,392 | For 200 ms only |
+| Spreading over followers only above 1,000 requests a second | 2x | 445; 4,636 | 1,525; 0 | Yes |
+| Postponing snapshots | 1x and 24 busy loops | 834; 945 | 1,255; 5 | Yes |
+| Postponing full collections | 4x | Both phases that had one had violations, 197 and 1,038; the other four had none | Not measured alone | Yes |
+| No duplicates from the client | 4x | 870; 2,290 | 1,599; 0. With snapshots: 1,272; 687 | No: a failover needs them |
+| Duplicates 500 ms later after an `overloaded` refusal | 4x | 0, 0 and 197 violations | 150, 0 and 1,038 | No: "Remove the client's longer timeouts in an overload" |
+| A target delay of 200 ms | 4x | 870; 2,290 and 1,383; 150 | 1,357; 104 and 1,635; 0 | No: it would probably refuse more just below saturation. Worth a full-size run |
+| One bidder per round from the first deferral | 4x | 1,739; 0 | 1,811; 0 | No |
+| No resends from the gateway | 4x | 1,383; 150 | 1,228; 428 | No |
+
+**Bursts.** A stall of the client or the leader stretches a 200 ms burst past any allowance in real time, which probably refused `herding`'s
+64 requests. A gap now adds at most 50 ms to a burst, and requests past the allowance wait for room instead of being refused.
+
+**The minimum limit** is 64 on an idle processor. At 12, an idle origin with two silent peers refused 156 requests at 40 a second.
+It has a price: the first second at 4x admits about 3,500 requests instead of 3,000.
+
+### Result
+
+Each row is one 10 s run of a fresh city from `scenario generate --shape sustained --sites 12 --requests N --duration-s S`, with
+N × S = 7,500. The busy loops had sessions of their own, and left the nodes about 1.1 cores. "Before" includes the spreading over followers.
+
+| Offered per second | Placed per second: before | After | Violations: before | After | Stopped by a lapsed lease: before | After |
+|---|---|---|---|---|---|---|
+| 1,500 | | 1,429 | | 0 | | 0 |
+| 3,000 | 857 | 1,889 | 4,326 | 0 | 297 | 0 |
+| 6,000 | 106 | 497; 240 | 56,298 | 15,615; 33,345 | 1,776 | 900; 1,202 |
+| 1,500, beside two busy loops | 53 | 78 | 14,548 | 13,379 | 1,462 | 1,545 |
+| `herding`, 700 requests at 3 origins, beside two busy loops | 453 in all | 430 | 253 | 260 | 0 | 0 |
+
+**Twice saturation holds. A step from idle to four times does not, nor does losing two thirds of the processors.** In those runs the compilers
+took 12 to 20% of the nodes' time, and the followers about as much as the leaders. Cities that had already served some load held 4x without a violation
+in four of six phases, so the phases flattered the result. Neither burst was refused as `overloaded`, so that defect was reproduced only in a unit test.
