@@ -197,3 +197,7 @@ N × S = 7,500. The busy loops had sessions of their own, and left the nodes abo
 **Twice saturation holds. A step from idle to four times does not, nor does losing two thirds of the processors.** In those runs the compilers
 took 12 to 20% of the nodes' time, and the followers about as much as the leaders. Cities that had already served some load held 4x without a violation
 in four of six phases, so the phases flattered the result. Neither burst was refused as `overloaded`, so that defect was reproduced only in a unit test.
+
+**Next: elections.** With Raft's timeouts growing up to tenfold, and timer samples of up to 50 ms, one run at 6,000 a second placed 1,585 a second
+with 4,909 violations. That build also had the client's longer timeouts, so either may be the cause. It is not adopted: one pause would then slow a
+real failover, and the fault scenarios have not been run with it.
