@@ -44,15 +44,6 @@ about 950 MiB, in an old generation of two thirds of the heap. That case was not
 Idle RSS with the AOT cache, six nodes, three alternating runs: 122.7 to 124.0 MiB at 256 MiB, 123.7 to 124.5 MiB at 2 GiB.
 A node under uninterrupted load now accumulates more garbage before a full collection.
 
-### Snapshots of a full ledger
-
-At those limits a snapshot still took 250 to 350 ms on every voter, so it could outlast the leader timeout. Each successor then lost
-leadership during its own snapshot and ledger copy, which stalled the site for up to 2.1 s.
-
-`SnapshotEncoder` now reuses the bytes of each block of unchanged rows, and a new leader copies the task and outcome tables
-directly. No snapshot then took over 200 ms. One pause remains: a full collection with 90 to 120 MiB live took 310 to 500 ms, and
-on the leader each over about 330 ms cost one failover, with waits of 0.6 s.
-
 ### The stall with a full ledger
 
 One site of three processes on 4 cores got 1,000 submissions a second: 30,000 that ended, 20,000 that kept running, then
