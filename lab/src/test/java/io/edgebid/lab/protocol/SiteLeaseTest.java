@@ -118,8 +118,8 @@ class SiteLeaseTest extends AbstractProtocolTest {
             city.advanceMillis(330);
         }
 
-        assertThat(lostRequests.listFrames()).hasSizeGreaterThan(4);
         assertNeverInterrupted();
+        assertThat(lostRequests.listFrames()).hasSizeGreaterThan(4);
     }
 
     @Test
