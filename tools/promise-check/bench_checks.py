@@ -65,7 +65,8 @@ class BenchChecker:
         node_checks.check_execution_files(findings, record.execution_files, lambda site, *interval: any(
             (fault["op"], fault.get("site")) == ("pause", site) for fault in self._find_faults(*interval)))
         node_checks.check_executions(findings, record.city, self.tasks, self.executions, self._describe_faults, self.clock_error_us)
-        usage, commits = node_checks.check_ledgers(findings, record.city, record.ledgers, self.end_us, self._lacked_quorum)
+        usage, commits = node_checks.check_ledgers(
+            findings, record.city, record.ledgers, self.end_us, self._lacked_quorum, self._was_confirm_in_flight)
         node_checks.check_commitments(findings, self.tasks, self.executions, commits, self.clock_error_us)
         for site in record.ledgers:
             check_admissions(self, site)
@@ -84,6 +85,14 @@ class BenchChecker:
 
     def _describe_faults(self, start_us, end_us, sites):
         return [fault for fault in self._find_faults(start_us, end_us) if {*sites} & {*fault.get("sites", [fault.get("site")])}]
+
+    def _was_confirm_in_flight(self, site, line):
+        """Returns whether the line commits a hold whose task left its source in the last 250 ms before a lost quorum."""
+        return line["event"] == "commit" and any(
+            fault.get("site") == site != run.site and self._lacked_quorum(site, fault["applied_us"], fault["applied_us"])
+            and fault["scheduled_us"] - SECOND_US // 4 <= run.end_us <= fault["applied_us"]
+            for fault in self._find_faults(line["time_us"], line["time_us"])
+            for run in self.executions[line["task"]])
 
     def _lacked_quorum(self, site, start_us, end_us):
         faults = [fault for fault in self._find_faults(start_us, end_us) if fault.get("site") == site and fault["was_voter"]]
@@ -154,6 +163,7 @@ class BenchChecker:
                     "refused_count": outcomes["refused"],
                     "unknown_count": len(requests) - outcomes["placed"] - outcomes["refused"],
                     "holds_per_placement": sum(line["event"] == "hold" and line.get("cause") not in BACKGROUND_CAUSES
+                                               and line["time_us"] <= self.end_us
                                                for lines in self.record.ledgers.values()
                                                for line in lines) / max(1, outcomes["placed"])}
         for name, value in expected.items():
