@@ -179,7 +179,8 @@ Placed per second, then violations. Rows with different "without" figures are fr
 64 requests. A gap now adds at most 50 ms to a burst, and requests past the allowance wait for room instead of being refused.
 
 **The minimum limit** is 64 on an idle processor. At 12, an idle origin with two silent peers refused 156 requests at 40 a second.
-It has a price: the first second at 4x admits about 3,500 requests instead of 3,000.
+It has a price: the first second at 4x admits about 3,500 requests instead of 3,000. And if the origin is idle while its hosts
+together place only 30 a second, the unit test's queue model waits 2.7 s instead of under 1.5 s; there only the decision deadline bounds the wait.
 
 ### Result
 

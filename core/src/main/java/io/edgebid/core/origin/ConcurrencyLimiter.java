@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
  * An origin's admission control: an adaptive limit on open placement requests (journal/admission-control.md).
  *
  * <p>The limit is the number of requests placed within the last {@link #TARGET_DELAY}. By Little's law that holds the
- * mean queueing delay at the target, wherever the bottleneck is. One slow host barely changes the rate of placements, so
+ * mean queueing delay at the target, above a minimum limit. One slow host barely changes the rate of placements, so
  * it causes no refusals. The limit is enforced only once it has been exceeded for longer than a burst takes to arrive.
  */
 final class ConcurrencyLimiter {

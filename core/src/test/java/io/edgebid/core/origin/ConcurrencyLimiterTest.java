@@ -15,7 +15,7 @@ import java.util.Queue;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConcurrencyLimiterTest {
     private record Request(String key, double answerMs) {}
@@ -30,8 +30,9 @@ class ConcurrencyLimiterTest {
     private int sentCount;
 
     @ParameterizedTest
-    @ValueSource(ints = {30, 200, 2_000})
-    void boundsWaitAndKeepsGoodputAtThreeTimesCapacity(int capacityPerSecond) {
+    @CsvSource({"30, true", "200, true", "2000, true", "200, false", "2000, false"})
+    void boundsWaitAndKeepsGoodputAtThreeTimesCapacity(int capacityPerSecond, boolean isOriginSaturated) {
+        saturated = isOriginSaturated;
         DoubleSupplier server = createServer(capacityPerSecond);
 
         sendRequests(3 * capacityPerSecond, 2_000, server);

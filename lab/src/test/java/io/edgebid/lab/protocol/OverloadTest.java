@@ -114,7 +114,7 @@ class OverloadTest extends AbstractProtocolTest {
             city.advanceMillis(20);
             replies.add(city.startSubmit(ORIGIN, createTask(id)));
         }
-        assertThat(queued.getFirst()).isNotDone();
+        assertThat(queued).noneMatch(reply -> reply.isDone());
         return replies;
     }
 }
