@@ -88,7 +88,8 @@ class BenchChecker:
 
     def _was_confirm_in_flight(self, site, line):
         """Returns whether the line commits a hold whose task left its source in the last 250 ms before a lost quorum."""
-        return line["event"] == "commit" and any(
+        was_held = any((other["event"], other["id"]) == ("hold", line["id"]) for other in self.record.ledgers[site])
+        return line["event"] == "commit" and was_held and any(
             fault.get("site") == site != run.site and self._lacked_quorum(site, fault["applied_us"], fault["applied_us"])
             and fault["scheduled_us"] - SECOND_US // 4 <= run.end_us <= fault["applied_us"]
             for fault in self._find_faults(line["time_us"], line["time_us"])
