@@ -64,3 +64,18 @@ nothing while shedding keeps up.
   a healthy site. Automatic shedding includes them.
 - **Draining a machine by announcing its tasks to their own site.** The task would count twice against the uplink and the
   watermark, so a nearly full site could not use its other machines. The host moves it between machines itself.
+
+## Making room and shedding undid each other
+
+Seed 81546, one of 100,000, never settled. By its ledgers, an origin kept making room for a pending task: three tasks went to a neighbor, past its
+watermark, which was not enough. The origin gave up its claim, the neighbor shed the three back, and the next retry began, every 4 s.
+
+| Option, judged by reasoning | Objection |
+|---|---|
+| Keep such moves under the bidder's watermark | A task would stay stopped while there is room for it |
+| Keep the claim between retries | Capacity stays idle for a task that may never fit |
+| Hold room for every eviction before moving any | The tasks have different origins, so it needs a protocol among them |
+| **Back off after an attempt that moved tasks in vain** | Moves become ever rarer, but never stop while the task is pending. A new leader starts afresh |
+
+A plan with fewer evictions than before is exempt, so an attempt that made lasting progress continues at once. The back-off never delays a
+placement into room that is already free.

@@ -30,7 +30,7 @@ public final class RoomMaker {
     private static final class Waiter {
         final Move move;
         final TaskSpec spec;
-        int planCount;
+        final List<Plan> startedPlans = new ArrayList<>();
 
         Waiter(Move move) {
             this.move = move;
@@ -49,6 +49,7 @@ public final class RoomMaker {
     private final CapacityPolicy capacity;
     private final MoveCoordinator moves;
     private final Evictions evictions;
+    private final PlanBackoff backoff;
     private final List<Waiter> waiters = new ArrayList<>();
     private final ScanBudget scanBudget = new ScanBudget();
 
@@ -57,6 +58,7 @@ public final class RoomMaker {
         this.capacity = capacity;
         this.moves = moves;
         this.evictions = evictions;
+        this.backoff = new PlanBackoff(context);
     }
 
     /**
@@ -79,7 +81,7 @@ public final class RoomMaker {
             if (!waiter.move.isClosed() && !moves.placeLocally(waiter.move)) {
                 Plan plan = waitingCount < MAX_WAITING_COUNT ? findPlan(waiter, choice, leaving) : null;
                 if (plan == null) {
-                    moves.refuseUnplaced(waiter.move);
+                    refuse(waiter);
                 } else {
                     waitingCount++;
                     evicting = startPlan(waiter, plan);
@@ -99,8 +101,23 @@ public final class RoomMaker {
     private boolean startPlan(Waiter waiter, Plan plan) {
         capacity.addClaim(plan.machine(), Resources.of(waiter.spec));
         plan.evicted().forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM));
-        waiter.planCount += plan.evicted().isEmpty() ? 0 : 1;
-        return !plan.evicted().isEmpty();
+        if (plan.evicted().isEmpty()) {
+            return false;
+        }
+        waiter.startedPlans.add(plan);
+        return true;
+    }
+
+    private void refuse(Waiter waiter) {
+        boolean movedAnyTask = waiter.startedPlans.stream()
+                .flatMap(plan -> plan.evicted().stream())
+                .anyMatch(evicted -> context.getLedger().getReservations().findByHoldId(evicted.getHoldId()) == null);
+        if (movedAnyTask) {
+            backoff.recordFailure(
+                    waiter.spec.getId(),
+                    waiter.startedPlans.getFirst().evicted().size());
+        }
+        moves.refuseUnplaced(waiter.move);
     }
 
     private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice, Evictions.Leaving leaving) {
@@ -123,7 +140,7 @@ public final class RoomMaker {
             }
             deficitsByMachine.put(machine, deficit);
         }
-        if (waiter.planCount == MAX_PLAN_COUNT
+        if (waiter.startedPlans.size() == MAX_PLAN_COUNT
                 || timeLeftNanos < MIN_TIME_LEFT
                 || !scanBudget.tryScanReservations(context)) {
             return null;
@@ -133,6 +150,8 @@ public final class RoomMaker {
                 .flatMap(entry -> Stream.ofNullable(
                         planEvictions(entry.getKey(), entry.getValue(), siteDeficit, candidates, choice)))
                 .min(Plan.COST_ORDER)
+                .filter(plan ->
+                        backoff.allowsPlan(waiter.spec.getId(), plan.evicted().size()))
                 .orElse(null);
     }
 

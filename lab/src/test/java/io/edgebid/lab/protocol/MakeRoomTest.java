@@ -5,6 +5,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.simulation.CityFixture;
@@ -71,6 +72,33 @@ class MakeRoomTest extends AbstractProtocolTest {
         assertThat(city.submitTask(ORIGIN, createTightTask(TASK)).getOutcome()).isEqualTo(OUTCOME_REFUSED);
 
         assertNothingInterrupted();
+    }
+
+    @Test
+    void pendingTaskDoesNotRepeatEvictionsThatAreShedBack() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(null, null, null, null, null, 1.0, null)))
+                .addSite(createSiteWithPolicy(SPARE, 1, new SitePolicy(0.5, null, null, null, null, null, null)))
+                .addSite(createSiteWithOneWorker(HOST, 2))
+                .startCity();
+        placeTasks(ORIGIN, "small", 2, ORIGIN);
+        assertPlaced(
+                city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setPriority(9)), HOST);
+
+        city.partitionSites(HOST);
+        city.advanceMillis(30_000);
+
+        // SPARE has room for only one of the two, which therefore moves there and back.
+        assertThat(createIds("small", 2))
+                .map(id -> city.listExecutions(id).size())
+                .containsExactlyInAnyOrder(1, 3);
+        city.advanceMillis(30_000);
+        assertThat(city.listExecutions("small-0").size()
+                        + city.listExecutions("small-1").size())
+                .isEqualTo(6);
+        city.healCuts();
+        city.advanceMillis(10_000);
+        assertRunningAt(TASK, HOST);
     }
 
     private void assertNothingInterrupted() {
