@@ -168,3 +168,63 @@ wait; [node-memory.md](node-memory.md) has the result.
 
 The histogram disturbed the run: that node lost its leadership. At minute 30, as a follower, it had 43 MiB live. Its successor stayed
 between 224 and 280 MiB. We did not measure the pause, so whether the trimmer's own collection under load can cause an election is open.
+
+## Repeated on abddd83
+
+The runner had not written the code. Every run is listed, and the declarations are those of the previous section.
+`clock_error_us` was 4.9 to 8.8 ms.
+
+### Power loss and partitions: four runs
+
+The same shape and faults as before. `assemble` found no violation and no task was lost. With the process executor, the tasks' own files
+show 10,596 executions and no overlap. The black-box `promise_check.py record` failed three runs, each with one finding.
+
+| Seed | Executor | Placed | Refused | `unknown` | Longest recovery: machine; host site | Black-box finding |
+|---|---|---|---|---|---|---|
+| 7301 | Simulated | 1,942 | 68 | 130 | 3.3 s; 3.7 s | `report.figure`: the tool counted 29 holds made during the shutdown, 7 s after the run |
+| 7302 | Process | 1,981 | 41 | 118 | 3.5 s; 4.0 s | `P5.admission_before_expiry`: a confirm that was in flight at a power loss |
+| 7304 | Simulated | 1,940 | 79 | 121 | 3.2 s; 10.3 s | The same rule: a local submission that was in flight |
+| 7305 | Process | 1,911 | 78 | 151 | 3.8 s; 5.3 s | None |
+
+A ledger line has the time at which it was first applied, so an entry appended just before a power loss looks like an admission 14 s
+later. The replicas' own files tell the two apart. In both cases all three replicas applied the entry within 26 µs of replaying
+one from before the fault, which leaves no time for a new commit.
+
+ee3dbcd corrected the tool after the first two runs, whose records now pass. It excuses only confirms, so **the record of 7304 still
+fails**. On damaged ledgers, it also excuses a wrongly accepted confirm of a task that was in handover at the fault. `assemble` is
+less strict still: it excuses every background admission after an outage. A rule that read the replicas' files would need neither excuse.
+
+Every refusal was at the origin that was cut off, and none was `overloaded`. The 10.3 s are again of tasks of that origin.
+
+### The whole city, on half the hosts
+
+2,892 processes ran on 60 hosts of 4 cores. `stadium` placed 99.4%, with waits of 124 ms at p50, 280 at p99 and at most 537, and
+`assemble` found no violation. The city was ready in 184 s, and the hosts used 114 MiB per process.
+
+- **`stadium-machine-faults` did not run.** On a host that lost 20% of its processor time to its hypervisor, none of 49 nodes was live
+  after 120 s, so `cluster start` stopped them all. It counts only live nodes as progress, and they all start at once. We abandoned
+  a second start for its cost. No request had been sent.
+- **Listening only after the warm-up did not end the handshake timeouts.** The start logged 9,561. Half came within about 10 s of
+  the start of the other node, and three hosts were the other end of 54%. With twice the processes per host, the count is not comparable with the earlier ones.
+- The black-box check reports 224 old holds, and 91 admissions before their release. All date from 15 to 33 s after the run, while
+  `cluster down` was stopping the voters. That shutdown is not a declared fault, and the tool reads the ledgers to their end.
+
+### Throughput: two runs, both with violations
+
+360 processes on 20 of those hosts, including the slow one, with seed 7303. Every violation is an `answer_deadline`.
+
+| Shape | Offered per second | Placed per second | Wait p99 | Violations | The driver's client threads |
+|---|---|---|---|---|---|
+| `sustained` | 7,500 | 870 | 4,167 ms | 70,336 | All four at 86 to 100% of a core; its 8 cores were 60 to 72% busy |
+| `single_origin` | 3,000 | 2,068 | 2,342 ms | 8,184 | The one for that site at 71 to 95% |
+
+The driver was saturated again, so neither run shows the city's limit. `sustained` placed about a third of what it did on 89bc381 with
+120 hosts, and the nodes started about 20,000 tasks for its 8,695 `placed` answers. We did not run both builds on the same hosts, or
+sample the nodes' processors in that run, so a regression of the client past saturation is not excluded.
+
+### Soak and listings
+
+Each ran on an otherwise idle host of 8 cores. The [soak](../docs/performance.md#repeated-bursts) placed all 162,000 offloads and was
+flat; its largest node never exceeded 241 MiB at the end of a minute. In the five [listing runs](../docs/performance.md#listing-and-status),
+the three with 15,000 tasks at one site had a wait p99 of 486, 384 and 52 ms beside eight listings. An earlier build on 32 cores had at
+most 175 ms. We did not trace that.
