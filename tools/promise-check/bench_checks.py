@@ -18,6 +18,7 @@ UNDONE_BY = {"kill": "restart", "pause": "resume", "isolate": "heal", "partition
 BACKGROUND_CAUSES = ("watermark", "return", "drain")
 # A larger error would hide an overlap as long as a handover.
 MAX_CLOCK_ERROR_US = 20_000
+MAX_BATCH_US = 1_000
 REQUEST_KEYS = {"scheduled_us", "answered_us", "outcome", "host", "started", "reason"}
 FAULT_KEYS = {"scheduled_us", "applied_us", "machines", "was_voter"}
 REPORT_NUMBERS = ("request_count", "placed_count", "refused_count", "unknown_count", "messages_per_request",
@@ -36,6 +37,7 @@ class BenchRecord:
         self.history = read_json_lines(directory / "history.jsonl")
         self.execution_files = read_directory(directory / "executions")
         self.ledgers = read_directory(directory / "ledger")
+        self.replica_directory = directory / "replicas"
         self.report = json.loads((directory / "report.json").read_text())
         self.has_several_hosts = (directory / "driver-history.jsonl").exists()
 
@@ -65,8 +67,11 @@ class BenchChecker:
         node_checks.check_execution_files(findings, record.execution_files, lambda site, *interval: any(
             (fault["op"], fault.get("site")) == ("pause", site) for fault in self._find_faults(*interval)))
         node_checks.check_executions(findings, record.city, self.tasks, self.executions, self._describe_faults, self.clock_error_us)
+        # After the run, stopping the hosts one by one takes quorums away with no declared fault.
         usage, commits = node_checks.check_ledgers(
-            findings, record.city, record.ledgers, self.end_us, self._lacked_quorum, self._was_confirm_in_flight)
+            findings, record.city, record.ledgers, self.end_us,
+            lambda site, start_us, end_us: start_us > self.end_us or self._lacked_quorum(site, start_us, end_us),
+            lambda site, line: line["time_us"] > self.end_us or self._was_replayed(site, line))
         node_checks.check_commitments(findings, self.tasks, self.executions, commits, self.clock_error_us)
         for site in record.ledgers:
             check_admissions(self, site)
@@ -86,14 +91,18 @@ class BenchChecker:
     def _describe_faults(self, start_us, end_us, sites):
         return [fault for fault in self._find_faults(start_us, end_us) if {*sites} & {*fault.get("sites", [fault.get("site")])}]
 
-    def _was_confirm_in_flight(self, site, line):
-        """Returns whether the line commits a hold whose task left its source in the last 250 ms before a lost quorum."""
-        was_held = any((other["event"], other["id"]) == ("hold", line["id"]) for other in self.record.ledgers[site])
-        return line["event"] == "commit" and was_held and any(
-            fault.get("site") == site != run.site and self._lacked_quorum(site, fault["applied_us"], fault["applied_us"])
-            and fault["scheduled_us"] - SECOND_US // 4 <= run.end_us <= fault["applied_us"]
-            for fault in self._find_faults(line["time_us"], line["time_us"])
-            for run in self.executions[line["task"]])
+    def _was_replayed(self, site, line):
+        """Returns whether every replica applied the line in one batch with an entry from before the outage.
+
+        A new leader applies the old entries before it admits anything, so a new entry follows them by a whole commit.
+        """
+        old_index = max(other["log_index"] for other in self.record.ledgers[site]
+                        if line["time_us"] - other["time_us"] > SECOND_US)
+        for entries in read_directory(self.record.replica_directory / site).values():
+            times_us = {entry["log_index"]: entry["time_us"] for entry in entries}
+            if line["log_index"] in times_us and times_us[line["log_index"]] - times_us.get(old_index, 0) > MAX_BATCH_US:
+                return False
+        return any(self.record.replica_directory.glob(f"{site}/*"))
 
     def _lacked_quorum(self, site, start_us, end_us):
         faults = [fault for fault in self._find_faults(start_us, end_us) if fault.get("site") == site and fault["was_voter"]]
