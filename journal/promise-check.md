@@ -235,7 +235,7 @@ within `stop_timeout_ms`; in the last two, 12 to 34 processes were launching. Th
 
 Retention of keys for the full 10 minutes, stalled disks, and rotating certificates or changing machines under load.
 
-## Fifth check: the final code
+## Fifth check: abddd83
 
 The product code is that of abddd83. Two sessions ran at a time, on 16 cores each, with no benchmark beside them. Each ran once,
 and none had a violation.
@@ -285,3 +285,42 @@ With one fault at a time (seed 306), machine loss took at most 3.53 s and host s
 | `HeapTrimmerTest` | It expects the collection one interval later, as the change intended |
 | `RefusalTest` | No. The shedding site has 8 tasks instead of 4, since only a site over half full sheds. The assertions are the same |
 | `NodeSelectorTest` and the others | No: new cases, signatures and names only |
+
+## Sixth check: f5e7478
+
+One session at a time ran on each of two virtual machines of 8 cores. Each ran once, and none had a violation.
+[Two runs with power loss](separate-hosts.md#repeated-on-f5e7478), seeds 7311 and 7312, passed too.
+
+| Options | Faults | Calls | Longest wait | `make_room` moves |
+|---|---|---|---|---|
+| `--seed 321 W policy --sites 5 --rate 100` | 20 | 9,538 | 1,891 ms | 124 |
+| `--seed 322 W surge --sites 5` | 13 | 9,883 | 1,877 ms | 64 |
+| `--seed 323 W policy --sites 5 F unstable` | 25 | 9,837 | 1,896 ms | 125 |
+| `--seed 324 W policy X --sites 4 --rate 20` | 16 | 2,387 | 1,627 ms | 0 |
+| `--seed 325 W flood --sites 4` | 20 | 76,938 | 1,867 ms | 35 |
+| `--seed 326 --sites 5 --rate 30 --concurrent-faults 1` | 8 | 2,880 | 1,307 ms | 0 |
+
+The notes are of the same kinds as before, and we did not trace them: 458 reruns after completion (444 in the flood), 51 recoveries of up to
+16.2 s under overlapping faults, 49 old holds without a quorum, 1 entry in flight, 11 executions with no `started` event, 3 late steps and
+1 task that worked after its cancel. Seed 326 had no machine-loss sample and one recovery at another site, in 3.49 s, so it says little about the 4 s and 6 s.
+
+### The rule for an entry in flight
+
+Since da95469, `record` excuses an admission ahead of an overdue hold only if every replica applied it within 1 ms of an entry from before
+the outage. A session still infers that from the requests. A checker who had not written the rule damaged copies of the records of
+7302 and 7304, and ran the ledger checks on them.
+
+| Damage | `P5.admission_before_expiry` |
+|---|---|
+| None | Note |
+| The confirm or submission is applied 1.1 ms, 5 ms, 50 ms or 1.5 s later, or 5 ms later on one replica only | Violation |
+| A new hold or submission, 5 ms later | Violation |
+| 5 ms later, with no replica files | Violation |
+| 0.5 ms later | Note. On these hosts the next commit took 56 ms or more; we did not measure it on one machine |
+| 5 ms later, and the entry is in none of the replica files | **Note**, without evidence |
+| After the end of the run | Note, by design, though its text says "in flight" |
+| A late confirm of the site's only overdue hold | **Not reported.** `check_ledgers` removes a line's own hold before it looks for overdue ones, as it did before da95469 |
+| None, but one replica is edited to look as if it had not restarted | **A false violation**: that replica applied the older entry before the outage |
+
+Neither omission hides anything in the six records from separate hosts. They have two confirms of an overdue hold, both in 7302,
+and all three replicas applied both while replaying.

@@ -190,9 +190,9 @@ A ledger line has the time at which it was first applied, so an entry appended j
 later. The replicas' own files tell the two apart. In both cases all three replicas applied the entry within 26 µs of replaying
 one from before the fault, which leaves no time for a new commit.
 
-ee3dbcd corrected the tool after the first two runs, whose records now pass. It excuses only confirms, so **the record of 7304 still
-fails**. On damaged ledgers, it also excuses a wrongly accepted confirm of a task that was in handover at the fault. `assemble` is
-less strict still: it excuses every background admission after an outage. A rule that read the replicas' files would need neither excuse.
+ee3dbcd corrected the tool after the first two runs, but it inferred an entry in flight from timing. It still failed 7304, and on damaged
+ledgers it excused a wrongly accepted confirm. da95469 reads the replicas' files instead, and all four records pass;
+[its review](promise-check.md#the-rule-for-an-entry-in-flight) lists what it misses. `assemble` excuses every background admission after an outage.
 
 Every refusal was at the origin that was cut off, and none was `overloaded`. The 10.3 s are again of tasks of that origin.
 
@@ -228,3 +228,22 @@ Each ran on an otherwise idle host of 8 cores. The [soak](../docs/performance.md
 flat; its largest node never exceeded 241 MiB at the end of a minute. In the five [listing runs](../docs/performance.md#listing-and-status),
 the three with 15,000 tasks at one site had a wait p99 of 486, 384 and 52 ms beside eight listings. An earlier build on 32 cores had at
 most 175 ms. We did not trace that.
+
+## Repeated on f5e7478
+
+Two runs with the same shape, faults and declarations, by a checker who had not written the code. Neither `assemble` nor the black-box
+check of da95469 found a violation. No task was lost, no hold was overdue and no error was logged. `clock_error_us` was 7.3 ms.
+
+| Seed | Executor | Placed | Refused | `unknown` | Sheds and returns | Stopped by faults | Longest recovery: machine; host site |
+|---|---|---|---|---|---|---|---|
+| 7311 | Simulated | 1,950 | 71 | 119 | 2,003 | 221 | 3.2 s; 10.3 s |
+| 7312 | Process | 1,960 | 65 | 115 | 1,775 | 277 | 3.5 s; 5.3 s |
+
+The tasks' own files show 5,235 executions and no overlap. Every refusal was at the origin that was cut off, and every `unknown` at the
+one without power. The longer interruptions are all [inherent limits](../docs/promises.md#inherent-limits):
+
+- The 10.3 s are of 10 tasks whose host lost power and whose origin was then cut off.
+- Tasks whose origin lost power for 7 s were stopped for up to 19.8 s. On abddd83, that was 17.0 to 20.1 s.
+- In 7312 the partition caught 18 tasks in handover. They resumed at their origin after the heal, within 8.6 s of their suspension.
+
+With [six black-box sessions](promise-check.md#sixth-check-f5e7478) on two further hosts, the cluster used 13.5 core-hours.
