@@ -98,11 +98,10 @@ class BenchChecker:
         """
         old_index = max(other["log_index"] for other in self.record.ledgers[site]
                         if line["time_us"] - other["time_us"] > SECOND_US)
-        for entries in read_directory(self.record.replica_directory / site).values():
-            times_us = {entry["log_index"]: entry["time_us"] for entry in entries}
-            if line["log_index"] in times_us and times_us[line["log_index"]] - times_us.get(old_index, 0) > MAX_BATCH_US:
-                return False
-        return any(self.record.replica_directory.glob(f"{site}/*"))
+        replicas = [{entry["log_index"]: entry["time_us"] for entry in entries}
+                    for entries in read_directory(self.record.replica_directory / site).values()]
+        return max((times_us[line["log_index"]] - times_us.get(old_index, 0) for times_us in replicas
+                    if line["log_index"] in times_us), default=math.inf) <= MAX_BATCH_US
 
     def _lacked_quorum(self, site, start_us, end_us):
         faults = [fault for fault in self._find_faults(start_us, end_us) if fault.get("site") == site and fault["was_voter"]]

@@ -141,8 +141,8 @@ def check_ledgers(findings, city, ledgers, end_us, lacked_quorum, was_in_flight=
                     check_hold_age(site, previous, line["time_us"])
             if line["event"] == "release":
                 continue
-            overdue = [hold for hold in live.values()
-                       if hold["event"] == "hold" and line["time_us"] - hold["time_us"] > HOLD_LIMIT_US]
+            overdue = [hold for hold in (*live.values(), previous)
+                       if hold and hold["event"] == "hold" and line["time_us"] - hold["time_us"] > HOLD_LIMIT_US]
             findings.require(not overdue, "P5.admission_before_expiry", site, line, overdue[:1],
                              excuse=overdue and was_in_flight(site, line) and "in flight when the quorum was lost")
             findings.require(usage.apply_change(site, line["machine"], line, 1), "P1.ledger", site, line)
