@@ -20,7 +20,7 @@ final class ConcurrencyLimiter {
     /** The mean wait beyond two round trips. The slowest requests take about three times as long. */
     private static final long TARGET_DELAY = Timing.fromMillis(300);
 
-    /** Requests may exceed the limit for this long. Later ones are deferred. */
+    /** Requests sent this soon after the first excess are admitted, however late they are read. Others are deferred. */
     private static final long BURST_ALLOWANCE = Timing.fromMillis(300);
     /** Requests that arrive over the limit for longer than this are an overload. */
     private static final long MAX_BURST_DURATION = Timing.fromMillis(500);
@@ -88,7 +88,7 @@ final class ConcurrencyLimiter {
     /** An admitted request counts as open until {@link #recordAnswer}. */
     Decision decideAdmission(String idempotencyKey, long firstSentNanos, long nowNanos) {
         if (admissionNanosByKey.size() >= getLimit(nowNanos)) {
-            boolean pastAllowance = nowNanos - firstExcessNanos > BURST_ALLOWANCE;
+            boolean pastAllowance = firstSentNanos - firstExcessNanos > BURST_ALLOWANCE;
             if (isOverloaded(nowNanos)
                     || burstDurationNanos > MAX_BURST_DURATION
                     || (pastAllowance && nowNanos - firstSentNanos > MAX_DEFERRAL_AGE)) {

@@ -125,6 +125,14 @@ class ConcurrencyLimiterTest {
     }
 
     @Test
+    void admitsRequestOfBurstThatIsReadLate() {
+        sendRequests(1_000, 100, () -> 900);
+
+        assertThat(limiter.decideAdmission("late", Timing.fromMillis(nowMs), Timing.fromMillis(nowMs + 400)))
+                .isEqualTo(Decision.ADMIT);
+    }
+
+    @Test
     void refusesDeferredRequestBeforeItsDeadline() {
         sendRequests(1_000, 100, () -> 5_000);
         nowMs += 300;
