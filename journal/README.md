@@ -33,5 +33,6 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Installation and live changes](installation.md)
 - [Installing as a new user](new-user.md)
 - [The dashboard and the HTML report](dashboard.md)
+- [Final measurements](final-measurements.md)
 - [Design review](design-review.md)
 - [Audit of limits, assumptions and defaults](audit.md)

@@ -195,7 +195,7 @@ N × S = 7,500. The busy loops had sessions of their own, and left the nodes abo
 | 1,500, beside two busy loops | 53 | 78 | 14,548 | 13,379 | 1,462 | 1,545 |
 | `herding`, 700 requests at 3 origins, beside two busy loops | 453 in all | 430 | 253 | 260 | 0 | 0 |
 
-**Twice saturation holds. A step from idle to four times does not, nor does losing two thirds of the processors.** In those runs the compilers
+**Twice saturation held in this one run, but [not when repeated](final-measurements.md). A step from idle to four times did not, nor did losing two thirds of the processors.** In those runs the compilers
 took 12 to 20% of the nodes' time, and the followers about as much as the leaders. Cities that had already served some load held 4x without a violation
 in four of six phases, so the phases flattered the result. Neither burst was refused as `overloaded`, so that defect was reproduced only in a unit test.
 

@@ -323,4 +323,5 @@ the outage. A session still infers that from the requests. A checker who had not
 | None, but one replica is edited to look as if it had not restarted | **A false violation**: that replica applied the older entry before the outage |
 
 Neither omission hides anything in the six records from separate hosts. They have two confirms of an overdue hold, both in 7302,
-and all three replicas applied both while replaying.
+and all three replicas applied both while replaying. Both omissions were then fixed, and the 13 sessions of the fifth check and the records of
+7302, 7304, 7311 and 7312 pass again. The false violation remains.

@@ -245,5 +245,3 @@ one without power. The longer interruptions are all [inherent limits](../docs/pr
 - The 10.3 s are of 10 tasks whose host lost power and whose origin was then cut off.
 - Tasks whose origin lost power for 7 s were stopped for up to 19.8 s. On abddd83, that was 17.0 to 20.1 s.
 - In 7312 the partition caught 18 tasks in handover. They resumed at their origin after the heal, within 8.6 s of their suspension.
-
-With [six black-box sessions](promise-check.md#sixth-check-f5e7478) on two further hosts, the cluster used 13.5 core-hours.
