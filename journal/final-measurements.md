@@ -6,8 +6,8 @@ What each could affect most was measured again, and the rest was not.
 | Commit | Change | Figures in [performance](../docs/performance.md) |
 |---|---|---|
 | abddd83 | | `stadium`, `planetlab`, both fault scenarios, the soak, listings, the whole city, throughput on separate hosts, 1,200 sites and the shapes. On the shared machine, the first `single_origin` and the first two `sustained` runs at 7,500 |
-| f5e7478 | [Back-off from making room](self-management.md#making-room-and-shedding-undid-each-other) | Power loss, the plot of the distribution, and the other runs of those two shapes at 3,000 and 7,500 on the shared machine |
-| 1c6a894 | The burst allowance, below | `herding`, idle cost, the other `sustained` runs, past saturation, `match_night`, the dashboard and the simulator's speed |
+| f5e7478 | [Back-off from making room](self-management.md#making-room-and-shedding-undid-each-other) | Power loss, the plotted `stadium`, and the other runs of those two shapes at 3,000 and 7,500 on the shared machine |
+| 1c6a894 | The burst allowance, below | `herding`, idle cost, the other `sustained` runs, past saturation, `match_night`, the dashboard and the simulated `stadium` |
 
 1c6a894 also passed 100,000 random seeds and three black-box sessions: 331 (`flood`), 332 (`surge`) and 333 (`policy`, with processes).
 
@@ -15,7 +15,8 @@ What each could affect most was measured again, and the rest was not.
 
 On abddd83, `herding` had a p99 of 997, 1,005 and 678 ms, against the baseline's 1,352, 912 and 929, and 630 before deferral was added.
 In a further run, the 36 slowest requests were all submissions of the largest origin, sent in the first 0.15 s. We infer that its leader read them
-after the 300 ms allowance and deferred them. The allowance now goes by when a request was sent. Neither small cities nor the simulator had shown this.
+after the 300 ms allowance and deferred them. The allowance now goes by when a request was sent, which gave 580, 648 and 568 ms.
+Neither small cities nor the simulator had shown this.
 
 ## Twice saturation did not hold
 
