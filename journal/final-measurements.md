@@ -33,3 +33,8 @@ The spread hides any effect of the allowance. In the first run of 1c6a894, the l
 At full size, 20,000 a second on a reserved machine kept goodput and leases, but not deadlines: 66e62dc placed 10,135 a second, stopped no task,
 and answered half of the requests late or as `unknown`. We suspected the driver's 16 client threads. With 120, on the shared machine, it placed
 as many and was later still. Most of those tasks run at their origin for one commit, which a refusal also costs, so refusing probably relieves little.
+
+## The simulator's speed
+
+Alternating on the shared machine, `simulate` ran `stadium` in 37.7, 40.3 and 38.6 s, and the baseline in 32.8, 35.8 and 34.1 s. The baseline
+took 17 s on another machine, so the host explains most of the miss against 20 s. The other 13% is a slowdown that we did not trace.
