@@ -23,6 +23,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- The JUnit tags that Surefire and Failsafe skip. .ci/run clears it. -->
+    <excludedGroups>slow</excludedGroups>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=io.edgebid -XepOpt:NullAway:UnannotatedSubPackages=io.edgebid.[a-z]+.proto -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.options>
   </properties>
 
@@ -211,4 +213,19 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- A test that -Dtest names runs whatever its tags. -->
+    <profile>
+      <id>selected-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
+  </profiles>
 </project>
