@@ -118,7 +118,7 @@ class PeerRejectionTest {
     void rejectsAnUnknownProtocolVersion() throws Exception {
         sendUntilClosed(AUTHORITY, B0, "edgebid/99", new byte[0]);
 
-        assertThat(takeNext(a0.warnings)).contains("b/0 does not support protocol version edgebid/1");
+        assertThat(takeNext(a0.warnings)).contains("b/0 does not support protocol version " + PeerTls.PROTOCOL);
         expectOnlyLaterFrames();
     }
 
