@@ -25,6 +25,9 @@ final class RunningExecution {
     private long elapsedNanos;
     private long stepNanos;
     private long checkpointNanos;
+    private long revision;
+    /** The progress that {@link #revision} stands for. */
+    private TaskExecutor.Progress revisedProgress;
 
     RunningExecution(
             Assignment assignment,
@@ -36,6 +39,7 @@ final class RunningExecution {
         this.siteLease = siteLease;
         this.stepNanos = nowNanos;
         this.checkpointNanos = nowNanos;
+        this.revisedProgress = execution.getProgress();
     }
 
     void advance(long nowNanos, long expiryNanos) {
@@ -54,24 +58,32 @@ final class RunningExecution {
         return getElapsedMs() >= assignment.getSpec().getDurationMs();
     }
 
+    /** Returns whether the next status would have a new revision. */
+    boolean hasChanged() {
+        return isNewRevision(execution.getProgress());
+    }
+
     ExecutionStatus describeProgress(long nowNanos) {
         TaskExecutor.Progress progress = execution.getProgress();
+        if (isNewRevision(progress)) {
+            revisedProgress = progress;
+            revision++;
+        }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setElapsedMs(getElapsedMs());
         if (nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL) {
             checkpointNanos = nowNanos;
             checkpoint.setState(progress.state());
         }
-        return ExecutionStatus.newBuilder()
-                .setExecutionId(assignment.getExecutionId())
+        return createStatus(progress, revision)
                 .setPhase(progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
                 .setCheckpoint(checkpoint)
                 .setEndpoint(progress.endpoint())
+                .setNotReadyReason(progress.notReadyReason())
                 .build();
     }
 
     ExecutionStatus describeEnd(TaskExecutor.Progress progress) {
-        ExecutionStatus.Builder status = ExecutionStatus.newBuilder()
-                .setExecutionId(assignment.getExecutionId())
+        ExecutionStatus.Builder status = createStatus(progress, revision + 1)
                 .setCheckpoint(
                         Checkpoint.newBuilder().setElapsedMs(getElapsedMs()).setState(progress.state()));
         if (stopReason == StopReason.STOP_REASON_COMPLETED
@@ -84,6 +96,21 @@ final class RunningExecution {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_STOPPED);
         }
         return status.build();
+    }
+
+    private ExecutionStatus.Builder createStatus(TaskExecutor.Progress progress, long statusRevision) {
+        return ExecutionStatus.newBuilder()
+                .setExecutionId(assignment.getExecutionId())
+                .setRevision(statusRevision)
+                .addAllSlots(progress.slots())
+                .setCheckpointError(progress.checkpointError());
+    }
+
+    private boolean isNewRevision(TaskExecutor.Progress progress) {
+        return progress.phase() != revisedProgress.phase()
+                || !progress.endpoint().equals(revisedProgress.endpoint())
+                || !progress.notReadyReason().equals(revisedProgress.notReadyReason())
+                || !progress.checkpointError().equals(revisedProgress.checkpointError());
     }
 
     private long getElapsedMs() {

@@ -26,6 +26,16 @@ public interface TaskExecutor {
         return false;
     }
 
+    /** Returns how many executions can run at once, or 0 if there is no limit. */
+    default int getMaxExecutionCount() {
+        return 0;
+    }
+
+    /** Returns how many accelerator slots one execution can have, or 0 if there is no limit. */
+    default int getMaxSlotsPerExecution() {
+        return 0;
+    }
+
     /** Returns how long before the end of a lease the worker must call {@link Execution#kill}. */
     default long getKillMarginNanos() {
         return 0;
@@ -48,15 +58,25 @@ public interface TaskExecutor {
     }
 
     /**
-     * What an execution has reported so far.
+     * What an execution has reported so far. Each text is empty if it does not apply.
      *
-     * @param state the latest state from which another execution can continue, or empty
-     * @param endpoint where the task accepts its stream, or empty
+     * @param slots the slot indexes that it has or had
+     * @param state the latest state from which another execution can continue
+     * @param endpoint where the task accepts its stream
+     * @param notReadyReason why it is no longer ready
+     * @param checkpointError why {@code state} is not its latest state
      * @param failure why it ended, which the worker reports if it did not ask for that
      */
-    record Progress(ExecutionPhase phase, ByteString state, String endpoint, String failure) {
-        public Progress(ExecutionPhase phase, ByteString state) {
-            this(phase, state, "", "");
+    record Progress(
+            ExecutionPhase phase,
+            List<Integer> slots,
+            ByteString state,
+            String endpoint,
+            String notReadyReason,
+            String checkpointError,
+            String failure) {
+        public Progress(ExecutionPhase phase, List<Integer> slots, ByteString state) {
+            this(phase, slots, state, "", "", "", "");
         }
 
         /** Returns whether nothing of the execution is left, so that its resources can be used again. */

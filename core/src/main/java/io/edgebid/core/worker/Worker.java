@@ -82,6 +82,8 @@ public final class Worker {
             for (RunningExecution execution : List.copyOf(running.values())) {
                 if (execution.isComplete() && execution.stopReason == null) {
                     stopExecution(execution.assignment.getExecutionId(), StopReason.STOP_REASON_COMPLETED, nowNanos);
+                } else if (execution.hasChanged()) {
+                    queueStatus(execution, nowNanos);
                 }
             }
         }
@@ -173,7 +175,7 @@ public final class Worker {
             trackExpiry(execution);
             listener.onExecutionStarted(assignment, nowNanos);
         }
-        acknowledgeInstruction(execution, nowNanos);
+        queueStatus(execution, nowNanos);
     }
 
     /** Asks the execution to stop if it runs, and in any case makes sure that it never starts. */
@@ -193,11 +195,11 @@ public final class Worker {
             execution.stopReason = reason;
             execution.execution.stop();
         }
-        acknowledgeInstruction(execution, nowNanos);
+        // Even during a slow stop, or the leader would take this worker for silent.
+        queueStatus(execution, nowNanos);
     }
 
-    /** Answers even during a slow stop, or the leader would take this worker for silent. */
-    private void acknowledgeInstruction(RunningExecution execution, long nowNanos) {
+    private void queueStatus(RunningExecution execution, long nowNanos) {
         if (!removeIfEnded(execution, nowNanos)) {
             changes.add(execution.describeProgress(nowNanos));
         }
@@ -286,6 +288,8 @@ public final class Worker {
                 .setSentNanos(nowNanos)
                 .setShuttingDown(shuttingDown)
                 .setRunsProcesses(executor.runsProcesses())
+                .setMaxExecutionCount(executor.getMaxExecutionCount())
+                .setMaxSlotsPerExecution(executor.getMaxSlotsPerExecution())
                 .addAllModels(executor.listModels());
     }
 }

@@ -2,12 +2,14 @@ package io.edgebid.core.worker;
 
 import static io.edgebid.core.model.Timing.fromMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
@@ -153,6 +155,28 @@ class WorkerTest {
         assertThat(events).containsExactly("start", "STOP_REASON_SHUTDOWN", "released");
     }
 
+    @Test
+    void reportsEachChangeOfReadinessAtTheNextStepUnderAHigherRevision() {
+        worker.step(0);
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        executions.getFirst().phase = ExecutionPhase.EXECUTION_PHASE_STARTED;
+        worker.step(fromMillis(100));
+        worker.step(fromMillis(200));
+        executions.getFirst().phase = ExecutionPhase.EXECUTION_PHASE_READY;
+        worker.step(fromMillis(300));
+        executions.getFirst().end(350);
+
+        assertThat(reports)
+                .flatMap(WorkerReport::getExecutionsList)
+                .allMatch(status -> status.getSlotsList().equals(List.of(2)))
+                .extracting(ExecutionStatus::getRevision, ExecutionStatus::getPhase)
+                .containsExactly(
+                        tuple(0L, ExecutionPhase.EXECUTION_PHASE_READY),
+                        tuple(1L, ExecutionPhase.EXECUTION_PHASE_STARTED),
+                        tuple(2L, ExecutionPhase.EXECUTION_PHASE_READY),
+                        tuple(3L, ExecutionPhase.EXECUTION_PHASE_FAILED));
+    }
+
     private static WorkerCommand.Builder createGrant(long sequenceNumber, int startMs) {
         return WorkerCommand.newBuilder()
                 .setTerm(1)
@@ -193,7 +217,7 @@ class WorkerTest {
 
         @Override
         public TaskExecutor.Progress getProgress() {
-            return new TaskExecutor.Progress(phase, ByteString.copyFromUtf8("state"));
+            return new TaskExecutor.Progress(phase, List.of(2), ByteString.copyFromUtf8("state"));
         }
 
         @Override

@@ -2,11 +2,9 @@ package io.edgebid.node.executor;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.ProcessExecutorConfig;
@@ -114,8 +112,8 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                         onEnded.accept(loop.nanoTime());
                     }));
             return process;
-        } catch (IOException e) {
-            return new FailedStart("the command could not start: " + e.getMessage());
+        } catch (StartException e) {
+            return e.toExecution();
         }
     }
 
@@ -127,6 +125,16 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     @Override
     public boolean runsProcesses() {
         return true;
+    }
+
+    @Override
+    public int getMaxExecutionCount() {
+        return resources.getMaxProcessCount();
+    }
+
+    @Override
+    public int getMaxSlotsPerExecution() {
+        return SlotAllocator.MAX_SLOTS_PER_EXECUTION;
     }
 
     @Override
@@ -171,22 +179,10 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 "task %s of %s, token %d".formatted(spec.getId(), assignment.getOrigin(), assignment.getFencingToken()),
                 model.command().stream().map(expand).toList(),
                 environment,
+                allocation.slots(),
                 workingDirectory,
                 Json.toText(input) + "\n",
                 expand.apply(host.contains(":") ? endpoint.replace("{host}", "[{host}]") : endpoint),
                 requireNonNullElse(config.stopTimeoutMs(), ProcessExecutorConfig.DEFAULT_STOP_TIMEOUT_MS));
-    }
-
-    private record FailedStart(String cause) implements Execution {
-        @Override
-        public void advance(long nowNanos, long expiryNanos) {}
-
-        @Override
-        public Progress getProgress() {
-            return new Progress(ExecutionPhase.EXECUTION_PHASE_STOPPED, ByteString.EMPTY, "", cause);
-        }
-
-        @Override
-        public void stop() {}
     }
 }

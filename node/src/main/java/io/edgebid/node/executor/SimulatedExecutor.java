@@ -1,14 +1,18 @@
 package io.edgebid.node.executor;
 
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_READY;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
+
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor;
+import io.edgebid.node.executor.FaultInjector.Fault;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,14 +24,31 @@ public final class SimulatedExecutor implements TaskExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedExecutor.class);
     private static final byte CHECKPOINT_VERSION = 1;
     private static final int CHECKPOINT_BYTES = 1 + Long.BYTES;
-    private static final Progress LOADING = new Progress(ExecutionPhase.EXECUTION_PHASE_STARTED, ByteString.EMPTY);
-    private static final Progress READY = new Progress(ExecutionPhase.EXECUTION_PHASE_READY, ByteString.EMPTY);
 
     private final Map<ModelKey, ResidentModel> residentModels = new HashMap<>();
+    private final SlotAllocator slotAllocator = new SlotAllocator();
+    private final FaultInjector faults;
+
+    public SimulatedExecutor() {
+        this((_, _) -> Fault.NONE);
+    }
+
+    public SimulatedExecutor(FaultInjector faults) {
+        this.faults = faults;
+    }
 
     @Override
     public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded) {
-        return new SimulatedExecution(assignment, nowNanos);
+        return new SimulatedExecution(assignment, allocateSlots(assignment), nowNanos);
+    }
+
+    private List<Integer> allocateSlots(Assignment assignment) {
+        try {
+            return slotAllocator.allocate(assignment);
+        } catch (StartException _) {
+            // A simulation needs no device, so it runs without indexes.
+            return List.of();
+        }
     }
 
     private static long readResultCount(Assignment assignment) {
@@ -63,46 +84,76 @@ public final class SimulatedExecutor implements TaskExecutor {
         private final WorkProfile profile;
         private final ModelKey modelKey;
         private final ResidentModel model;
+        private final List<Integer> slots;
+        private final Fault fault;
         private final long initialResultCount;
+        private final long startNanos;
         private final long workStartNanos;
         private long advancedNanos;
-        private @Nullable Progress result;
+        private Progress progress;
 
-        SimulatedExecution(Assignment assignment, long nowNanos) {
+        SimulatedExecution(Assignment assignment, List<Integer> slots, long nowNanos) {
+            this.slots = slots;
             profile = WorkProfile.of(assignment.getSpec());
             modelKey =
                     new ModelKey(assignment.getMachine(), assignment.getSpec().getModel());
             model = residentModels.computeIfAbsent(modelKey, _ -> new ResidentModel(nowNanos + profile.loadNanos()));
             model.referenceCount++;
+            fault = faults.chooseFault(assignment, slots);
             initialResultCount = readResultCount(assignment);
+            startNanos = nowNanos;
             workStartNanos = Math.max(nowNanos, model.loadedNanos) + profile.computeResumeNanos(initialResultCount);
             advancedNanos = nowNanos;
+            progress = new Progress(EXECUTION_PHASE_STARTED, slots, ByteString.EMPTY);
+            updateReadiness();
         }
 
         @Override
         public void advance(long nowNanos, long expiryNanos) {
             advancedNanos = nowNanos;
+            if (nowNanos - startNanos >= fault.failureDelayNanos()) {
+                end("a simulated fault ended it");
+            } else {
+                updateReadiness();
+            }
         }
 
         @Override
         public Progress getProgress() {
-            if (result != null) {
-                return result;
-            }
-            return advancedNanos >= model.loadedNanos ? READY : LOADING;
+            return progress;
         }
 
         @Override
         public void stop() {
+            end("");
+        }
+
+        private void updateReadiness() {
+            boolean ready =
+                    advancedNanos >= model.loadedNanos && advancedNanos - startNanos < fault.notReadyDelayNanos();
+            if (ready && progress.phase() == EXECUTION_PHASE_STARTED) {
+                progress = new Progress(EXECUTION_PHASE_READY, slots, ByteString.EMPTY);
+            } else if (!ready && progress.phase() == EXECUTION_PHASE_READY) {
+                progress = new Progress(
+                        EXECUTION_PHASE_STARTED, slots, ByteString.EMPTY, "", "a simulated fault stalled it", "", "");
+            }
+        }
+
+        private void end(String failure) {
+            if (progress.hasEnded()) {
+                return;
+            }
             if (--model.referenceCount == 0) {
                 residentModels.remove(modelKey);
             }
-            long workNanos = profile.computeWorkNanos(initialResultCount) + Math.max(0, advancedNanos - workStartNanos);
+            slotAllocator.release(modelKey.machine(), slots);
+            long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
+            long workNanos = profile.computeWorkNanos(initialResultCount) + Math.max(0, workEndNanos - workStartNanos);
             ByteString state = ByteString.copyFrom(ByteBuffer.allocate(CHECKPOINT_BYTES)
                     .put(CHECKPOINT_VERSION)
                     .putLong(profile.countResults(workNanos))
                     .flip());
-            result = new Progress(ExecutionPhase.EXECUTION_PHASE_STOPPED, state);
+            progress = new Progress(EXECUTION_PHASE_STOPPED, slots, state, "", "", "", failure);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,6 +21,7 @@ final class TaskOutput {
     private static final int MAX_LOGGED_LINE_COUNT = 100;
     private static final int LOG_INTERVAL_SECONDS = 10;
 
+    private final List<Integer> slots;
     private final Consumer<String> log;
     private final Runnable onCompleted;
     private volatile ByteString state = ByteString.EMPTY;
@@ -29,7 +31,8 @@ final class TaskOutput {
     private long intervalStartNanos = System.nanoTime();
     private long intervalLineCount;
 
-    TaskOutput(String endpoint, Consumer<String> log, Runnable onCompleted) {
+    TaskOutput(List<Integer> slots, String endpoint, Consumer<String> log, Runnable onCompleted) {
+        this.slots = slots;
         this.endpoint = endpoint;
         this.log = log;
         this.onCompleted = onCompleted;
@@ -38,15 +41,21 @@ final class TaskOutput {
     Progress describeProgress() {
         return new Progress(
                 ready ? ExecutionPhase.EXECUTION_PHASE_READY : ExecutionPhase.EXECUTION_PHASE_STARTED,
+                slots,
                 state,
                 endpoint,
+                "",
+                "",
                 "");
     }
 
     Progress describeEnd(String cause) {
         return new Progress(
                 completed ? ExecutionPhase.EXECUTION_PHASE_COMPLETED : ExecutionPhase.EXECUTION_PHASE_STOPPED,
+                slots,
                 state,
+                "",
+                "",
                 "",
                 cause);
     }

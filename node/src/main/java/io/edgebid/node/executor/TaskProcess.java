@@ -41,6 +41,7 @@ final class TaskProcess implements TaskExecutor.Execution {
             String name,
             List<String> command,
             Map<String, String> environment,
+            List<Integer> slots,
             Path workingDirectory,
             String input,
             String endpoint,
@@ -50,7 +51,7 @@ final class TaskProcess implements TaskExecutor.Execution {
         this.launch = launch;
         this.watchdog = watchdog;
         this.expiryToDeadline = expiryToDeadline;
-        this.output = new TaskOutput(launch.endpoint(), this::logLine, this::stop);
+        this.output = new TaskOutput(launch.slots(), launch.endpoint(), this::logLine, this::stop);
     }
 
     /** {@code onEnded} runs on another thread, once the process and its descendants are gone. */

@@ -9,7 +9,9 @@ import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor.Execution;
+import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SimulatedExecutorTest {
@@ -87,6 +89,30 @@ class SimulatedExecutorTest {
             assertThat(readResultCount(checkpoint)).isPositive();
             assertThat(runExecution(spec, checkpoint, 0)).isEqualTo(checkpoint);
         }
+    }
+
+    @Test
+    void assignsFreeSlotsThatAreNotExcludedAndInjectsFaultsBySlot() {
+        SimulatedExecutor faulty =
+                new SimulatedExecutor((_, slots) -> slots.contains(1) ? new Fault(3 * SECOND, 4 * SECOND) : Fault.NONE);
+        Assignment assignment = Assignment.newBuilder()
+                .setSpec(CAMERA.toBuilder().setAcceleratorSlots(1))
+                .setMachineSlotCount(3)
+                .addExcludedSlots(0)
+                .build();
+        Supplier<Execution> starter = () -> faulty.start(assignment, 0, Long.MAX_VALUE, _ -> {});
+        Execution first = starter.get();
+        assertThat(starter.get().getProgress().slots()).containsExactly(2);
+
+        first.advance(2 * SECOND, Long.MAX_VALUE);
+        assertThat(first.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
+        first.advance(3 * SECOND, Long.MAX_VALUE);
+        assertThat(first.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
+        assertThat(first.getProgress().notReadyReason()).isNotEmpty();
+        first.advance(4 * SECOND, Long.MAX_VALUE);
+        assertThat(first.getProgress().failure()).isNotEmpty();
+        assertThat(first.getProgress().slots()).containsExactly(1);
+        assertThat(starter.get().getProgress().slots()).containsExactly(1);
     }
 
     private ByteString runExecution(TaskSpec spec, ByteString state, long durationNanos) {

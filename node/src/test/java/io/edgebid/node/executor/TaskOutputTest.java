@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class TaskOutputTest {
     private final List<String> log = new ArrayList<>();
-    private final TaskOutput output = new TaskOutput("host:7500", log::add, () -> {});
+    private final TaskOutput output = new TaskOutput(List.of(), "host:7500", log::add, () -> {});
 
     @Test
     void keepsTheLastCheckpointThatIsWholeAndWithinTheLimit() {

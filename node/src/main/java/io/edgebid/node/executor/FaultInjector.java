@@ -1,0 +1,21 @@
+package io.edgebid.node.executor;
+
+import io.edgebid.core.proto.Assignment;
+import java.util.List;
+
+/** Decides, as each execution of a {@link SimulatedExecutor} starts, how it misbehaves. */
+@FunctionalInterface
+public interface FaultInjector {
+    Fault chooseFault(Assignment assignment, List<Integer> slots);
+
+    /**
+     * Both delays count from the execution's start, and take effect at the worker's next step.
+     *
+     * @param notReadyDelayNanos from then on it is not ready; with 0 it never gets ready
+     * @param failureDelayNanos then it fails
+     */
+    record Fault(long notReadyDelayNanos, long failureDelayNanos) {
+        public static final long NEVER = Long.MAX_VALUE;
+        public static final Fault NONE = new Fault(NEVER, NEVER);
+    }
+}
