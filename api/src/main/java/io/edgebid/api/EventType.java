@@ -16,6 +16,20 @@ public enum EventType {
     CANCELLED,
     /** A submission or a move did not happen. */
     REFUSED,
+    /** The task can no longer produce results, for the reason in {@code detail}. */
+    NOT_READY,
+    /** An execution ended without being asked to, for the reason in {@code detail}. */
+    FAILED,
+    /** The task is cancelled, and may work until {@link #CANCELLED}. */
+    CANCELLING,
+    /** The origin has lost contact with {@code site}, which hosts the task. */
+    HOST_UNREACHABLE,
+    HOST_REACHABLE,
+    /** The task's latest checkpoint was not stored, for the reason in {@code detail}. */
+    CHECKPOINT_DROPPED,
+    /** A machine of this site, or some of its slots, takes no tasks. The event has no {@code task}. */
+    QUARANTINED,
+    QUARANTINE_ENDED,
     /** Stream only: the events before this line do not lead up to those after it. */
     GAP,
     /** Stream only: every matching event up to {@code cursor} has been sent. */

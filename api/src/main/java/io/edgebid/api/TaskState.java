@@ -4,6 +4,8 @@ package io.edgebid.api;
 public enum TaskState {
     PENDING,
     RUNNING,
+    /** Cancelled, but it may still be working, since its host has not acknowledged the stop. */
+    CANCELLING,
     COMPLETED,
     CANCELLED
 }

@@ -2,6 +2,7 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.host.Host;
+import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.SiteLeaseHolder;
@@ -9,6 +10,7 @@ import io.edgebid.core.lease.Witness;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.negotiation.Bidder;
 import io.edgebid.core.negotiation.CapacityPolicy;
+import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.negotiation.Manager;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.negotiation.SheddingState;
@@ -37,6 +39,7 @@ final class Components {
     final Witness witness;
     final WorkerLeases workers;
     final SheddingState shedding;
+    final ClaimTable claims;
     final CapacityPolicy capacity;
     final Bidder bidder;
     final Manager manager;
@@ -48,6 +51,7 @@ final class Components {
     final Origin origin;
     final MoveCoordinator moves;
     final MovePlanner planner;
+    final ReleaseRelay releaseRelay;
     final Evictions evictions;
     final Shedder shedder;
     final RoomMaker roomMaker;
@@ -59,13 +63,16 @@ final class Components {
             NegotiationPolicy policy,
             List<PeerSummary> inheritedPeers,
             LongSupplier unixMillisClock) {
+        EventWriter eventWriter = new EventWriter(context, unixMillisClock);
         SiteLeaseHolder holder = new SiteLeaseHolder(context);
         peers = new PeerTable(context, inheritedPeers);
-        prober = new Prober(context, peers);
+
         grantor = new SiteLeaseGrantor(context, peers);
         witness = new Witness(context);
         workers = new WorkerLeases(context, holder);
-        capacity = new CapacityPolicy(context, workers);
+        prober = new Prober(context, peers, workers::describeModels);
+        claims = new ClaimTable(context);
+        capacity = new CapacityPolicy(context, workers, claims);
         shedding = new SheddingState(context, capacity);
         bidder = new Bidder(context, capacity, shedding, policy);
         requests = new RequestTable(context);
@@ -73,10 +80,11 @@ final class Components {
         router = new EnvelopeRouter(context, peers, bidder::createReport);
         supervisor = new ExecutionSupervisor(context, workers, holder);
         host = new Host(context, supervisor);
-        EventRecorder events = new EventRecorder(context, unixMillisClock);
-        eventQueries = new EventQueries(context, events, requests);
+        EventRecorder events = new EventRecorder(context, eventWriter);
+        eventQueries = new EventQueries(context, eventWriter, requests);
         origin = new Origin(context, peers, grantor, requests, events);
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
+        releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(context, peers, moves);
         evictions = new Evictions(context, peers, planner);
         shedder = new Shedder(context, capacity, moves, evictions);

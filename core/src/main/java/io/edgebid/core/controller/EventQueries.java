@@ -1,8 +1,8 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.origin.EventRecorder;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.EventGap;
@@ -21,14 +21,14 @@ final class EventQueries {
     private static final long WAIT_TIMEOUT = Timing.fromMillis(1000);
 
     private final LeaderContext context;
-    private final EventRecorder recorder;
+    private final EventWriter recorder;
     private final RequestTable requests;
     /** Bounded by each node's limit of streams. */
     private final Map<RequestTable.Caller, EventQuery> waitingQueries = new LinkedHashMap<>();
 
     private long reviewedCount;
 
-    EventQueries(LeaderContext context, EventRecorder recorder, RequestTable requests) {
+    EventQueries(LeaderContext context, EventWriter recorder, RequestTable requests) {
         this.context = context;
         this.recorder = recorder;
         this.requests = requests;

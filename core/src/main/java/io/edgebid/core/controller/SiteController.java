@@ -2,7 +2,6 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
-import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
@@ -12,7 +11,6 @@ import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
-import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Release;
@@ -167,9 +165,10 @@ public final class SiteController {
         components.drainer.tick(this::endTransaction);
         components.shedder.tick(this::endTransaction);
         components.returns.tick(this::endTransaction);
+        components.claims.tick();
         components.prober.tick();
         notifier.tick(quorum.getVoters());
-        removeExpiredRows();
+        Retention.removeExpiredRows(context);
     }
 
     private void openEnvelope(String site, SiteEnvelope envelope, long arrivalNanos) {
@@ -177,13 +176,15 @@ public final class SiteController {
             components.manager.handleLeaderChange(site);
             components.origin.handleLeaderChange(site);
         }
+        boolean overtaken = !components.peers.getPeer(site).getLatestTime().equals(envelope.getSent());
         for (SiteMessage message : envelope.getMessagesList()) {
-            dispatch(site, message);
+            dispatch(site, message, overtaken);
             endTransaction();
         }
     }
 
-    private void dispatch(String site, SiteMessage message) {
+    /** {@code overtaken} means that a message that the site sent later has already arrived. */
+    private void dispatch(String site, SiteMessage message, boolean overtaken) {
         switch (message.getBodyCase()) {
             case ANNOUNCEMENT -> {
                 Announcement announcement = message.getAnnouncement();
@@ -208,54 +209,42 @@ public final class SiteController {
                 components.host.release(site, release.getAttempt(), release.getAcknowledgementRequired());
                 components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
             }
-            case STATUS -> handleStatus(site, message.getStatus());
+            case STATUS -> handleStatus(site, message.getStatus(), overtaken);
             case EVICTION -> components.planner.handleEviction(site, message.getEviction());
             case EVICTION_REFUSAL -> components.evictions.handleRefusal(site, message.getEvictionRefusal());
             case PROBE -> components.prober.handleProbe(site, message.getProbe());
-            case PROBE_REPLY -> components.prober.handleProbeReply(components.peers.getPeer(site));
-            case LEASE_REQUEST -> handleLeaseRequest(site, message.getLeaseRequest());
+            case PROBE_REPLY ->
+                components.prober.handleProbeReply(components.peers.getPeer(site), message.getProbeReply());
+            case LEASE_REQUEST -> handleLeaseRequest(site, message.getLeaseRequest(), overtaken);
             case LEASE_GRANT -> components.supervisor.handleLeaseGrant(site, message.getLeaseGrant());
             case WITNESS_REQUEST -> components.witness.handleWitnessRequest(site, message.getWitnessRequest());
             case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
-            case BODY_NOT_SET -> {}
+            case RELAYED_RELEASE -> components.releaseRelay.handleMessage(site, message.getRelayedRelease());
+            case CLAIMS -> components.claims.replaceClaims(site, message.getClaims());
+            case HEALTH, DRAIN, BODY_NOT_SET -> {}
         }
     }
 
-    private void handleStatus(String site, PlacementStatus status) {
+    private void handleStatus(String site, PlacementStatus status, boolean overtaken) {
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE) {
             components.manager.handleHoldGone(site, status.getAttempt());
         }
         if (!components.moves.handleSuspension(site, status)) {
-            components.origin.handleStatus(site, status);
+            components.origin.handleStatus(site, status, overtaken);
         }
     }
 
-    private void handleLeaseRequest(String host, LeaseRequest request) {
+    private void handleLeaseRequest(String host, LeaseRequest request, boolean overtaken) {
         if (!context.isLocal(request.getLease().getOrigin())) {
             components.witness.handleLeaseRequest(components.peers.getPeer(host), request.getLease());
             return;
         }
         components.grantor.handleLeaseRequest(host, request);
         for (PlacementStatus status : request.getStatusesList()) {
-            handleStatus(host, status);
+            handleStatus(host, status, overtaken);
             endTransaction();
         }
         components.origin.auditHost(host, request.getStatusesList());
-    }
-
-    private void removeExpiredRows() {
-        long cutoffNanos = context.getNowNanos() - Timing.RETENTION;
-        int outcomeCount = context.getLedger().getOutcomes().countStoredBefore(cutoffNanos);
-        if (outcomeCount > 0) {
-            context.write(LedgerRecord.newBuilder().setRemoveOldestOutcomeCount(outcomeCount));
-        }
-        TaskTable tasks = context.getLedger().getTasks();
-        for (String taskId = tasks.findReleasedBefore(cutoffNanos);
-                taskId != null;
-                taskId = tasks.findReleasedBefore(cutoffNanos)) {
-            context.write(LedgerRecord.newBuilder().setRemoveTaskId(taskId));
-            context.endTransaction();
-        }
     }
 
     private void runWhenWorkersKnown(Runnable input) {
@@ -275,7 +264,7 @@ public final class SiteController {
     private void endTransaction() {
         int messageCount = 0;
         for (SiteMessage message = context.pollLocalMessage(); message != null; message = context.pollLocalMessage()) {
-            dispatch(context.getSiteId(), message);
+            dispatch(context.getSiteId(), message, /* overtaken= */ false);
             if (++messageCount >= MAX_ATOMIC_MESSAGE_COUNT) {
                 context.endTransaction();
             }

@@ -3,6 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Replies;
@@ -71,6 +72,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
 
     ClientReply describeSite() {
         Capacity capacity = context.getLedger().getCapacity();
+        TaskCounts counts = context.getLedger().getTasks().getCounts();
         int machineCount = context.getSite().machines().size();
         return ClientReply.newBuilder()
                 .setSite(SiteView.newBuilder()
@@ -89,10 +91,12 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setAvailableMachineCount((int) IntStream.range(0, machineCount)
                                 .filter(components.workers::isAvailable)
                                 .count())
-                        .setPendingTaskCount(
-                                context.getLedger().getTasks().listPending().size())
+                        .setPendingTaskCount(counts.getPendingCount())
+                        .setFailingTaskCount(counts.getFailingCount())
+                        .setUnreachableTaskCount(counts.getUnreachableCount())
+                        .setDelayedMoveCount(counts.getDelayedCount())
                         .setDrainState(capacity.getDrainState())
-                        .setShedding(components.shedding.isShedding() || components.capacity.isOverloaded()))
+                        .setShedding(components.shedding.isShedding()))
                 .build();
     }
 

@@ -22,9 +22,10 @@ final class PlacementStatuses {
         PlacementStatus.Builder status = PlacementStatus.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(reservation))
                 .setEpoch(reservation.getEpoch())
-                .setMachine(reservation.getMachine())
-                .setFailureCount(reservation.getFailureCount())
-                .setLastFailure(reservation.getLastFailure());
+                .setMachine(reservation.getMachine());
+        if (reservation.hasFailures()) {
+            status.setFailures(reservation.getFailures());
+        }
         if (progress != null) {
             boolean ready = progress.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             return status.setPhase(

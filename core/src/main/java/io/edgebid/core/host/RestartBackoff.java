@@ -1,9 +1,11 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import java.util.HashSet;
@@ -34,6 +36,12 @@ final class RestartBackoff {
                 .setFailureCount(earlierCount + 1)
                 .setLastFailure(status.getFailure())
                 .setFailureElapsedMs(elapsedMs);
+        reservation.setFailures(FailureHistory.newBuilder()
+                .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
+                .setFailureCount(earlierCount + 1)
+                .setLastFailure(status.getFailure())
+                .setSite(context.getSiteId())
+                .setMachine(reservation.getMachine()));
         long holdId = reservation.getHoldId();
         waitingHoldIds.add(holdId);
         context.schedule(

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
@@ -186,6 +188,26 @@ public final class WorkerLeases {
             }
         }
         return !anyAvailable;
+    }
+
+    /** Describes what the available machines can run, or returns null if there are none. */
+    public @Nullable ModelSupport describeModels() {
+        ModelSupport.Builder support = ModelSupport.newBuilder();
+        Set<List<String>> modelLists = new LinkedHashSet<>();
+        for (Session session : sessionsByNode.values()) {
+            if (isAvailable(session)) {
+                modelLists.add(session.models);
+                support.setSimulates(support.getSimulates() || !session.runsProcesses);
+                support.setRunsAnyModel(
+                        support.getRunsAnyModel() || (session.runsProcesses && session.models.isEmpty()));
+            }
+        }
+        modelLists.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .map(Models::hashName)
+                .forEach(support::addModelHashes);
+        return modelLists.isEmpty() ? null : support.build();
     }
 
     /** Returns whether any node of the site has told this leader that it runs tasks as processes. */

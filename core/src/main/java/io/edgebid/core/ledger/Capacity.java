@@ -6,9 +6,13 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /** Held and committed resources, and the rule {@code committed + held <= capacity}. */
@@ -20,6 +24,7 @@ public final class Capacity {
     private final Resources total;
     private final Usage committed;
     private final Usage reserved;
+    private final Map<Integer, MachineHealth> healthByMachine = new TreeMap<>();
     private Resources foreign = Resources.ZERO;
     private DrainState drainState = DrainState.getDefaultInstance();
 
@@ -90,6 +95,14 @@ public final class Capacity {
 
     public boolean isAtTaskLimit(int machine) {
         return reserved.taskCounts[machine] >= MAX_TASKS_PER_MACHINE;
+    }
+
+    public List<MachineHealth> listMachineHealth() {
+        return List.copyOf(healthByMachine.values());
+    }
+
+    void setMachineHealth(MachineHealth health) {
+        healthByMachine.put(health.getMachine(), health);
     }
 
     void setDrainState(DrainState newState) {

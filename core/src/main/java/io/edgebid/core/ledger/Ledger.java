@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * replica. Only the creation times of rows are local, since clocks are never compared.
  */
 public final class Ledger {
-    public static final int FORMAT_VERSION = 1;
+    /** Each version so far only adds fields and records, so an earlier one needs no migration. */
+    public static final int FORMAT_VERSION = 2;
+
     public static final LedgerSnapshot EMPTY =
             LedgerSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION).build();
 
@@ -59,6 +61,7 @@ public final class Ledger {
         this.changeListener = changeListener;
         this.capacity = new Capacity(site);
         this.tasks = new TaskTable(counters.getEpochFloor());
+        tasks.raiseMinimumEpoch(counters.getMinimumEpoch());
         this.events = new EventTable(counters.getEventHorizon(), taskId -> tasks.findById(taskId) != null);
         this.reservations = new ReservationTable(capacity, this::reportChange);
         this.term = counters.getTerm();
@@ -68,9 +71,9 @@ public final class Ledger {
 
     public static Ledger restore(
             Site site, LedgerSnapshot snapshot, long nowNanos, Consumer<CapacityChange> changeListener) {
-        if (snapshot.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "ledger format version must be %d, got %d".formatted(FORMAT_VERSION, snapshot.getFormatVersion()));
+        if (snapshot.getFormatVersion() < 1 || snapshot.getFormatVersion() > FORMAT_VERSION) {
+            throw new IllegalStateException("ledger format version must be from 1 to %d, got %d"
+                    .formatted(FORMAT_VERSION, snapshot.getFormatVersion()));
         }
         Ledger ledger = new Ledger(site, snapshot, changeListener);
         snapshot.getRecordsList().forEach(record -> ledger.applyRecovered(record, nowNanos));
@@ -127,6 +130,8 @@ public final class Ledger {
                 heldGenerations.put(record.getPutHeldGeneration().getSite(), record.getPutHeldGeneration());
             case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
+            case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
+            case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
             case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
@@ -209,6 +214,7 @@ public final class Ledger {
                 .setGroupEpoch(groupEpoch)
                 .setChangeCount(changeCount)
                 .setEventHorizon(events.getHorizon())
+                .setMinimumEpoch(tasks.getMinimumEpoch())
                 .setEpochFloor(tasks.getEpochFloor());
     }
 
@@ -217,6 +223,8 @@ public final class Ledger {
         events.export(sink);
         Consumer<LedgerRecord.Builder> untimed = record -> sink.accept(record, Timing.NEVER);
         untimed.accept(LedgerRecord.newBuilder().setPutDrainState(capacity.getDrainState()));
+        capacity.listMachineHealth()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutMachineHealth(row)));
         workers.values().forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWorker(row)));
         grantedGenerations
                 .values()

@@ -38,7 +38,10 @@ public final class TaskTable {
     /** A lower bound on the latency limits of each host's tasks, so that a healthy link costs no scan. */
     private final Map<String, Double> minLimitMsByHost = new HashMap<>();
 
+    private final TaskCounts counts = new TaskCounts();
+
     private long epochFloor;
+    private long minimumEpoch;
     private long sizeBytes;
 
     TaskTable(long epochFloor) {
@@ -127,6 +130,19 @@ public final class TaskTable {
         return epochFloor;
     }
 
+    /** Returns the lowest epoch under which a task may run. */
+    public long getMinimumEpoch() {
+        return minimumEpoch;
+    }
+
+    public TaskCounts getCounts() {
+        return counts;
+    }
+
+    void raiseMinimumEpoch(long epoch) {
+        minimumEpoch = Math.max(minimumEpoch, epoch);
+    }
+
     void put(TaskRecord task, long timeNanos) {
         String taskId = task.getSpec().getId();
         TaskRecord previous = byId.put(taskId, task);
@@ -139,6 +155,7 @@ public final class TaskTable {
             sortedIds.add(taskId);
         }
         sizeBytes += task.getSerializedSize();
+        counts.account(task, 1);
         if (task.hasPlacement() && task.getEpoch() > task.getFirstEpoch()) {
             moveNanos.put(taskId, lastMoveNanos);
         }
@@ -180,6 +197,7 @@ public final class TaskTable {
         moveNanos.putAll(source.moveNanos);
         minLimitMsByHost.putAll(source.minLimitMsByHost);
         sizeBytes = source.sizeBytes;
+        counts.copyFrom(source.counts);
     }
 
     private TaskRecord getById(String taskId) {
@@ -193,5 +211,6 @@ public final class TaskTable {
         releaseNanos.remove(taskId);
         moveNanos.remove(taskId);
         sizeBytes -= task.getSerializedSize();
+        counts.account(task, -1);
     }
 }

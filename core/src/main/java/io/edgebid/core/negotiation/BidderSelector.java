@@ -246,8 +246,13 @@ final class BidderSelector {
     /** Returns whether the site declined for a reason that its load report does not show. */
     private static boolean isFinalDecline(Offer offer) {
         return switch (offer.reason) {
-            case DECLINE_REASON_MODEL, DECLINE_REASON_DISTRICT, DECLINE_REASON_DRAINING, DECLINE_REASON_TASK_LIMIT ->
-                true;
+            case DECLINE_REASON_MODEL,
+                    DECLINE_REASON_DISTRICT,
+                    DECLINE_REASON_DRAINING,
+                    DECLINE_REASON_TASK_LIMIT,
+                    DECLINE_REASON_FAILED,
+                    DECLINE_REASON_QUARANTINED,
+                    DECLINE_REASON_CLAIMED -> true;
             case DECLINE_REASON_HELD, DECLINE_REASON_NO_REPLY, DECLINE_REASON_LATENCY -> false;
             default -> offer.negotiation.demand.targetMachine() != null;
         };

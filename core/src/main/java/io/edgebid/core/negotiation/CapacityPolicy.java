@@ -23,6 +23,7 @@ import java.util.function.IntPredicate;
 public final class CapacityPolicy {
     private final LeaderContext context;
     private final WorkerLeases workers;
+    private final ClaimTable pendingClaims;
     private final Capacity capacity;
 
     /** Room that is being made for waiting tasks. It is not durable, since a new leader negotiates them again. */
@@ -31,7 +32,8 @@ public final class CapacityPolicy {
     private Resources claimed = Resources.ZERO;
     private boolean overloaded;
 
-    public CapacityPolicy(LeaderContext context, WorkerLeases workers) {
+    public CapacityPolicy(LeaderContext context, WorkerLeases workers, ClaimTable pendingClaims) {
+        this.pendingClaims = pendingClaims;
         this.context = context;
         this.workers = workers;
         this.capacity = context.getLedger().getCapacity();
@@ -65,6 +67,15 @@ public final class CapacityPolicy {
             // A background move is retried later, so it does not wait for holds to end.
             boolean held = !background && Quotas.findExceeded(quotas, spec, false, capacity.getHeld()) == null;
             return new Admission.Declined(held ? DeclineReason.DECLINE_REASON_HELD : quota);
+        }
+        ClaimTable.Reserve reserve =
+                pendingClaims.findReserve(terms, (machine, claim) -> canRun(machine, claim.getSpec()));
+        if (reserve != null) {
+            isEligible = isEligible.and(machine -> reserve.allows(demand, machine, capacity));
+            admission = capacity.admit(demand, isEligible);
+            if (admission instanceof Admission.Declined) {
+                return new Admission.Declined(DeclineReason.DECLINE_REASON_CLAIMED);
+            }
         }
         if (claimsByMachine.isEmpty()) {
             return admission;

@@ -5,8 +5,8 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 
 /**
- * Whether this site is moving its own load away for lack of room. One move counts only briefly; a burst counts until
- * well after it, however much it has freed.
+ * Whether this site is moving its own load away for lack of room: by its watermarks, or on request. One requested move
+ * counts only briefly; a burst counts until well after it, however much it has freed.
  */
 public final class SheddingState {
     private static final long DURATION_PER_MOVE = Timing.fromMillis(400);
@@ -24,12 +24,16 @@ public final class SheddingState {
     }
 
     public boolean isShedding() {
+        return capacity.isOverloaded() || isOffloading();
+    }
+
+    private boolean isOffloading() {
         return context.getNowNanos() < endNanos;
     }
 
     public void recordMove() {
         Resources excess = Resources.ZERO.getExcessOver(capacity.getRoomUnder(AMPLE_ROOM_UTILIZATION));
-        if (excess.isZero() && !isShedding()) {
+        if (excess.isZero() && !isOffloading()) {
             return;
         }
         long nowNanos = context.getNowNanos();

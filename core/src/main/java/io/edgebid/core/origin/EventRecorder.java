@@ -1,14 +1,13 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.CandidateView;
-import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventKind;
-import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
 import io.edgebid.core.proto.Placement;
@@ -19,31 +18,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
 
-/** Appends each event in the transaction of the change that it describes, so that it needs no commit of its own. */
+/** Derives the events of an origin's tasks from its decisions and from the changes to their records. */
 public final class EventRecorder {
     private static final Set<MoveCause> REQUESTED_CAUSES =
             EnumSet.of(MoveCause.MOVE_CAUSE_SUBMISSION, MoveCause.MOVE_CAUSE_OFFLOAD, MoveCause.MOVE_CAUSE_RECALL);
 
     private final LeaderContext context;
-    private final LongSupplier unixMillisClock;
+    private final EventWriter writer;
     /** When the move began, for each task that is placed and has not started. */
     private final Map<String, Long> moveStartNanosByTaskId = new HashMap<>();
     /** The background moves of each task that were refused since it last changed. */
     private final Map<String, Set<MoveCause>> refusedCausesByTaskId = new HashMap<>();
 
-    private long appendedCount;
-
-    /** {@code unixMillisClock} only labels events. */
-    public EventRecorder(LeaderContext context, LongSupplier unixMillisClock) {
+    public EventRecorder(LeaderContext context, EventWriter writer) {
         this.context = context;
-        this.unixMillisClock = unixMillisClock;
-    }
-
-    /** Returns the number of events of this term. */
-    public long getAppendedCount() {
-        return appendedCount;
+        this.writer = writer;
     }
 
     void recordPlacement(MoveDecision move, Placement winner) {
@@ -63,7 +53,7 @@ public final class EventRecorder {
                                 .computeIfAbsent(taskId, _ -> EnumSet.noneOf(MoveCause.class))
                                 .add(move.cause()))) {
             MoveTrace.Builder trace = describeMove(move).setReason(reason).addAllCandidates(candidates);
-            appendEvent(
+            writer.appendEvent(
                     EventKind.EVENT_KIND_REFUSED,
                     taskId,
                     EventDetails.newBuilder()
@@ -99,7 +89,7 @@ public final class EventRecorder {
             case TASK_STATE_PENDING -> EventKind.EVENT_KIND_PENDING;
             case TASK_STATE_COMPLETED -> EventKind.EVENT_KIND_COMPLETED;
             case TASK_STATE_CANCELLED -> EventKind.EVENT_KIND_CANCELLED;
-            case TASK_STATE_RUNNING, UNRECOGNIZED -> null;
+            case TASK_STATE_RUNNING, TASK_STATE_CANCELLING, UNRECOGNIZED -> null;
         };
         if (kind != null && task.getState() != previous.getState()) {
             recordChange(kind, task, EventDetails.newBuilder());
@@ -128,18 +118,7 @@ public final class EventRecorder {
         String taskId = task.getSpec().getId();
         moveStartNanosByTaskId.remove(taskId);
         refusedCausesByTaskId.remove(taskId);
-        appendEvent(kind, taskId, details);
-    }
-
-    private void appendEvent(EventKind kind, String taskId, EventDetails.Builder details) {
-        appendedCount++;
-        context.write(LedgerRecord.newBuilder()
-                .setAppendEvent(Event.newBuilder()
-                        .setId(context.generateId())
-                        .setUnixMillis(unixMillisClock.getAsLong())
-                        .setKind(kind)
-                        .setTaskId(taskId)
-                        .setDetails(details.build().toByteString())));
+        writer.appendEvent(kind, taskId, details);
     }
 
     private MoveTrace.Builder describeMove(MoveDecision move) {

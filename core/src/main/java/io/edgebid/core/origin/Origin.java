@@ -72,7 +72,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         tasks.listPlacedAt(host).forEach(hosts::instructHost);
     }
 
-    public void handleStatus(String site, PlacementStatus status) {
+    public void handleStatus(String site, PlacementStatus status, boolean overtaken) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
         if (task == null || !Placements.matches(task.getPlacement(), site, status.getAttempt())) {
             handleObsoleteStatus(task, site, status);
@@ -171,8 +171,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 .setMachine(placement.getMachine())
                 .setFencingToken(placement.getFencingToken())
                 .setEndpoint(running ? placement.getEndpoint() : "")
-                .setFailureCount(progress == null ? 0 : progress.getFailureCount())
-                .setLastFailure(progress == null ? "" : progress.getLastFailure())
+                .setFailureCount(progress == null ? 0 : progress.getFailures().getFailureCount())
+                .setLastFailure(progress == null ? "" : progress.getFailures().getLastFailure())
                 .setReady(running && progress != null && progress.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY)
                 .build();
     }

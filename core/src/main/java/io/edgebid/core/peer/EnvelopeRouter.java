@@ -101,10 +101,10 @@ public final class EnvelopeRouter {
                     // Otherwise an origin that filled this site would take it for full after its tasks have ended.
                     reportRequired |= message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE;
                 }
-                case RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
+                case RELEASE, RELAYED_RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
                 case PROBE, LEASE_REQUEST, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
                 case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
-                case LEASE_GRANT, WITNESS_REPLY, BODY_NOT_SET -> {}
+                case LEASE_GRANT, WITNESS_REPLY, HEALTH, DRAIN, CLAIMS, BODY_NOT_SET -> {}
             }
         }
         if (reportRequired) {

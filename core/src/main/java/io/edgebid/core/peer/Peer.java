@@ -1,9 +1,12 @@
 package io.edgebid.core.peer;
 
+import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderTime;
+import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public final class Peer {
     private final Site site;
     private final RttEstimator rtt = new RttEstimator();
     private @Nullable LoadEstimate load;
+    private @Nullable ModelSupport models;
     private List<Integer> voters;
     private int leader;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
@@ -75,6 +79,15 @@ public final class Peer {
     /** Returns whether an envelope was recently lost or overtaken in either direction. Slowness alone causes neither. */
     public boolean isLossy(long nowNanos) {
         return gapReported || hasRecentGap(nowNanos);
+    }
+
+    /** Returns whether the site's last probe reply showed that none of its machines can run the task. */
+    public boolean lacksModel(TaskSpec spec) {
+        return models != null && !Models.supports(models, spec);
+    }
+
+    void setModels(@Nullable ModelSupport newModels) {
+        models = newModels;
     }
 
     boolean hasRecentGap(long nowNanos) {

@@ -3,6 +3,7 @@ package io.edgebid.core.peer;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.Probe;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Measures round trips to the candidates at a bounded rate, and asks the nearest few for their load. */
 public final class Prober {
@@ -33,6 +36,7 @@ public final class Prober {
 
     private final LeaderContext context;
     private final PeerTable peers;
+    private final Supplier<@Nullable ModelSupport> modelsSupplier;
     private final CandidateSurvey survey;
     private final CandidateSearch search;
     private final Map<Peer, List<Runnable>> sampleListeners = new HashMap<>();
@@ -40,7 +44,8 @@ public final class Prober {
     private long neighborsNanos = Timing.NEVER;
     private int nextIndex;
 
-    public Prober(LeaderContext context, PeerTable peers) {
+    public Prober(LeaderContext context, PeerTable peers, Supplier<@Nullable ModelSupport> modelsSupplier) {
+        this.modelsSupplier = modelsSupplier;
         this.context = context;
         this.peers = peers;
         this.survey = new CandidateSurvey(context, peers);
@@ -94,7 +99,8 @@ public final class Prober {
         sampleListeners.computeIfAbsent(peer, _ -> new ArrayList<>()).add(onSample);
     }
 
-    public void handleProbeReply(Peer peer) {
+    public void handleProbeReply(Peer peer, Probe reply) {
+        peer.setModels(reply.hasModels() ? reply.getModels() : null);
         List<Runnable> listeners = sampleListeners.remove(peer);
         if (listeners != null) {
             listeners.forEach(Runnable::run);
@@ -102,7 +108,14 @@ public final class Prober {
     }
 
     public void handleProbe(String site, Probe probe) {
-        context.sendImmediately(site, SiteMessage.newBuilder().setProbeReply(probe));
+        ModelSupport models = modelsSupplier.get();
+        context.sendImmediately(
+                site,
+                SiteMessage.newBuilder()
+                        .setProbeReply(
+                                models == null
+                                        ? probe
+                                        : probe.toBuilder().setModels(models).build()));
     }
 
     /** Returns whether every candidate is measured, optionally ignoring those that do not reply. */

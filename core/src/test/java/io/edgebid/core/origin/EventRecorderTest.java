@@ -6,6 +6,7 @@ import static io.edgebid.core.proto.EventKind.EVENT_KIND_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.EventTable;
 import io.edgebid.core.ledger.Ledger;
@@ -31,7 +32,7 @@ class EventRecorderTest {
             Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {}),
             new SplittableRandom(1),
             0);
-    private final EventRecorder recorder = new EventRecorder(context, () -> 0);
+    private final EventRecorder recorder = new EventRecorder(context, new EventWriter(context, () -> 0));
 
     @Test
     void eachEndpointIsPublishedWithTheTokenOfItsExecution() {

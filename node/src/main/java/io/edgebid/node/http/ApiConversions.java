@@ -116,6 +116,7 @@ public final class ApiConversions {
         TaskState state = switch (task.getState()) {
             case TASK_STATE_PENDING, UNRECOGNIZED -> TaskState.PENDING;
             case TASK_STATE_RUNNING -> TaskState.RUNNING;
+            case TASK_STATE_CANCELLING -> TaskState.CANCELLING;
             case TASK_STATE_COMPLETED -> TaskState.COMPLETED;
             case TASK_STATE_CANCELLED -> TaskState.CANCELLED;
         };

@@ -137,6 +137,7 @@ final class ConvergenceCheck {
                         && task.requests().stream()
                                 .anyMatch(line -> line.event() instanceof Cancel
                                         && !line.answer().isRefused());
+            case TASK_STATE_CANCELLING -> false;
             case TASK_STATE_RUNNING, TASK_STATE_PENDING, UNRECOGNIZED -> !cancelled && !completed;
         };
     }

@@ -87,12 +87,12 @@ enum FaultPoint {
             case CONFIRM -> CONFIRM;
             case SUSPEND -> SUSPEND;
             case EVICTION -> EVICTION;
-            case RELEASE -> RELEASE;
+            case RELEASE, RELAYED_RELEASE -> RELEASE;
             case STATUS ->
                 message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
                         ? SUSPENDED_STATUS
                         : OTHER_STATUS;
-            case PROBE, PROBE_REPLY, BODY_NOT_SET -> PROBE;
+            case PROBE, PROBE_REPLY, HEALTH, DRAIN, CLAIMS, BODY_NOT_SET -> PROBE;
             case LEASE_REQUEST -> LEASE_REQUEST;
             case LEASE_GRANT -> LEASE_GRANT;
             case WITNESS_REQUEST -> message.getWitnessRequest().getRevoke() ? REVOCATION : WITNESS_REQUEST;

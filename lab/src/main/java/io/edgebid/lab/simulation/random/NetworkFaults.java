@@ -168,9 +168,21 @@ final class NetworkFaults implements SimulationListener {
 
     private static boolean isAboutAttempt(SiteMessage message) {
         return switch (message.getBodyCase()) {
-            case ANNOUNCEMENT, BID, DECLINE, AWARD, CONFIRM, SUSPEND, RELEASE, STATUS, EVICTION, EVICTION_REFUSAL ->
-                true;
-            case PROBE, PROBE_REPLY, LEASE_REQUEST, LEASE_GRANT, WITNESS_REQUEST, WITNESS_REPLY, BODY_NOT_SET -> false;
+            case ANNOUNCEMENT,
+                    BID,
+                    DECLINE,
+                    AWARD,
+                    CONFIRM,
+                    SUSPEND,
+                    RELEASE,
+                    STATUS,
+                    EVICTION,
+                    EVICTION_REFUSAL,
+                    RELAYED_RELEASE,
+                    HEALTH,
+                    DRAIN -> true;
+            case PROBE, PROBE_REPLY, LEASE_REQUEST, LEASE_GRANT, WITNESS_REQUEST, WITNESS_REPLY, CLAIMS, BODY_NOT_SET ->
+                false;
         };
     }
 

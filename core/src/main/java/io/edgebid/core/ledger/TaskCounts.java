@@ -1,0 +1,62 @@
+package io.edgebid.core.ledger;
+
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskRecordOrBuilder;
+import io.edgebid.core.proto.TaskState;
+
+/** Counts an origin's tasks by what their statuses show, so that a count and a listing always agree. */
+public final class TaskCounts {
+    private int pendingCount;
+    private int failingCount;
+    private int unreachableCount;
+    private int delayedCount;
+
+    /** Returns the state that clients see. The recorded one says only what the origin has decided. */
+    public static TaskState getVisibleState(TaskRecordOrBuilder task) {
+        Placement placement = task.getPlacement();
+        if (task.getState() == TaskState.TASK_STATE_CANCELLED && task.hasPlacement()) {
+            return TaskState.TASK_STATE_CANCELLING;
+        }
+        boolean starting = !placement.getConfirmed() || task.hasRequest() || placement.getAwaitingExecution();
+        return task.getState() == TaskState.TASK_STATE_RUNNING && starting
+                ? TaskState.TASK_STATE_PENDING
+                : task.getState();
+    }
+
+    public int getPendingCount() {
+        return pendingCount;
+    }
+
+    /** Counts the tasks that have not been ready since an execution failed. */
+    public int getFailingCount() {
+        return failingCount;
+    }
+
+    public int getUnreachableCount() {
+        return unreachableCount;
+    }
+
+    public int getDelayedCount() {
+        return delayedCount;
+    }
+
+    /** Adds the task if {@code sign} is 1, and subtracts it if it is -1. */
+    void account(TaskRecord task, int sign) {
+        if (TaskTable.hasEnded(task)) {
+            return;
+        }
+        pendingCount += getVisibleState(task) == TaskState.TASK_STATE_PENDING ? sign : 0;
+        failingCount +=
+                task.getFailures().getFailureCount() > 0 && !task.getPlacement().getReady() ? sign : 0;
+        unreachableCount += task.getPlacement().getUnreachableSinceUnixMillis() != 0 ? sign : 0;
+        delayedCount += task.hasOwedMove() ? sign : 0;
+    }
+
+    void copyFrom(TaskCounts source) {
+        pendingCount = source.pendingCount;
+        failingCount = source.failingCount;
+        unreachableCount = source.unreachableCount;
+        delayedCount = source.delayedCount;
+    }
+}
