@@ -1,0 +1,121 @@
+package io.edgebid.cli;
+
+import static io.edgebid.cli.CommandProcesses.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs this build on the data directories and generated files that a release wrote. */
+@Timeout(240)
+class ReleasedDataTest {
+    private static final List<String> EXECUTION_FIELDS =
+            List.of("state", "site", "machine", "fencing_token", "ready", "endpoint");
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest(name = "{0}, after city init: {1}")
+    @CsvSource({"0.1.0/log.zip, false", "0.1.0/snapshot.zip, true"})
+    void keepsEveryRowAndResumesEveryTask(String archiveName, boolean regenerated) throws Exception {
+        try (ReleasedCity city = new ReleasedCity(root, archiveName)) {
+            if (regenerated) {
+                city.runCityInit();
+            }
+            city.startNodes();
+            JsonNode answers = city.readJson("answers.json");
+            for (Map.Entry<String, JsonNode> site : answers.get("sites").properties()) {
+                waitUntil(site.getKey() + " is ready", () -> city.isReady(site.getKey()));
+            }
+            for (JsonNode request : answers.get("requests")) {
+                assertContains(request.toString(), city.repeatRequest(request), request.get("answer"));
+            }
+            for (Map.Entry<String, JsonNode> site : answers.get("sites").properties()) {
+                for (JsonNode task : site.getValue().get("tasks")) {
+                    checkTask(city, site.getKey(), (ObjectNode) task);
+                }
+                checkSite(city, site.getKey(), site.getValue());
+            }
+        }
+    }
+
+    @Test
+    void startsANodeWhoseFilesDoNotSayThatTasksAreSimulated() throws Exception {
+        try (ReleasedCity city = new ReleasedCity(root, "0.1.0/simulated.zip")) {
+            city.startNodes();
+            waitUntil("a is ready", () -> city.isReady("a"));
+            assertThat(city.getJson("a", "/v1/site")
+                            .at("/capacity/accelerator_slots")
+                            .asInt())
+                    .isEqualTo(8);
+        }
+    }
+
+    private static void checkTask(ReleasedCity city, String site, ObjectNode stored) throws Exception {
+        String id = stored.get("id").asText();
+        String path = "/v1/tasks/" + id;
+        if (List.of("completed", "cancelled").contains(stored.get("state").asText())) {
+            assertContains(id, city.getJson(site, path), stored);
+            return;
+        }
+        long storedToken = findLastToken(city, site, id);
+        waitUntil(id + " is ready under a token above " + storedToken, () -> {
+            JsonNode task = city.getJson(site, path);
+            return task.get("ready").asBoolean()
+                    && task.get("fencing_token").asLong() > storedToken
+                    && task.path("endpoint").asText().startsWith("checkpoint=");
+        });
+        assertContains(id, city.getJson(site, path), stored.deepCopy().without(EXECUTION_FIELDS));
+        // The task's checkpoint is its fencing token, and its endpoint shows the checkpoint that it started from.
+        assertThat(city.getJson(site, path + "/history").get("events").findValuesAsText("endpoint"))
+                .as("endpoints of %s", id)
+                .contains("checkpoint=" + storedToken);
+    }
+
+    /** Reads the archived events, since the status of a pending task has no token. */
+    private static long findLastToken(ReleasedCity city, String site, String taskId) throws Exception {
+        return city.readJson("answers.json")
+                .at("/sites/" + site + "/events")
+                .valueStream()
+                .filter(event -> event.get("task").asText().equals(taskId))
+                .mapToLong(event -> event.path("fencing_token").asLong())
+                .max()
+                .orElseThrow();
+    }
+
+    private static void checkSite(ReleasedCity city, String site, JsonNode stored) throws Exception {
+        assertThat(city.getJson(site, "/v1/tasks").get("tasks")).hasSameSizeAs(stored.get("tasks"));
+        assertContains("refusals", city.getJson(site, "/v1/refusals").get("refusals"), stored.get("refusals"));
+        List<JsonNode> events = city.listEvents(site);
+        assertThat(events).hasSizeGreaterThan(stored.get("events").size());
+        for (int index = 0; index < stored.get("events").size(); index++) {
+            assertContains(
+                    "event " + index, events.get(index), stored.get("events").get(index));
+        }
+        assertThat(city.getJson(site, "/v1/site").get("draining_machines")).isEqualTo(stored.get("draining_machines"));
+        waitUntil(
+                site + " has committed " + stored.get("committed"),
+                () -> city.getJson(site, "/v1/site").get("committed").equals(stored.get("committed")));
+    }
+
+    /** {@code actual} may have more fields, and more elements at the end of an array. */
+    private static void assertContains(String location, JsonNode actual, JsonNode expected) {
+        if (expected.isObject()) {
+            expected.forEachEntry((name, value) -> assertContains(location + "/" + name, actual.path(name), value));
+        } else if (expected.isArray()) {
+            for (int index = 0; index < expected.size(); index++) {
+                assertContains(location + "/" + index, actual.path(index), expected.get(index));
+            }
+        } else {
+            assertThat(actual.toString()).as(location).isEqualTo(expected.toString());
+        }
+    }
+}
