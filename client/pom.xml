@@ -20,4 +20,18 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Every lookup must reach the tests' mock resolver. -->
+          <systemPropertyVariables>
+            <java.security.properties>${project.build.testOutputDirectory}/no-dns-cache.security</java.security.properties>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -69,8 +69,11 @@ final class CallExecution<T> implements RetryLoop.Environment {
 
     @Override
     public void sendAttempt(int nodeIndex) {
-        Future<Response> response =
-                nodes.get(nodeIndex).sendRequest(() -> call.createRequest(NANOSECONDS.toMillis(getAgeNanos())));
+        Future<Response> response = nodes.get(nodeIndex)
+                .sendRequest(
+                        () -> call.createRequest(NANOSECONDS.toMillis(getAgeNanos())),
+                        call.policy(),
+                        /* newConnectionRequired= */ false);
         openAttempts.add(response);
         response.addListener(_ -> finishAttempt(nodeIndex, response));
     }

@@ -5,11 +5,19 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** The threads that any number of {@link SiteClient}s share. Each client runs on one of them. */
+/** The threads and resolved names that any number of {@link SiteClient}s share. Each client runs on one of them. */
 public final class ClientTransport implements AutoCloseable {
     private final EventLoopGroup group;
+    private final Map<String, HostAddresses> addressesByHost = new ConcurrentHashMap<>();
+    /** Not virtual threads, whose few carriers a lookup would occupy. They exit when idle, so nothing shuts them down. */
+    private final Executor lookupExecutor =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("edgebid-lookup", /* daemon= */ true));
 
     public ClientTransport(int threadCount) {
         group = new MultiThreadIoEventLoopGroup(
@@ -18,6 +26,10 @@ public final class ClientTransport implements AutoCloseable {
 
     EventLoop assignEventLoop() {
         return group.next();
+    }
+
+    HostAddresses getAddresses(String host) {
+        return addressesByHost.computeIfAbsent(host, _ -> new HostAddresses(host, lookupExecutor));
     }
 
     /** Closes every connection. Open requests end with an unknown outcome. */

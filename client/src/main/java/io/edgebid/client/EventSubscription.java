@@ -11,7 +11,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -29,6 +28,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -103,10 +103,10 @@ public final class EventSubscription implements AutoCloseable {
         }
         nodeIndex = (nodeIndex + 1) % nodes.size();
         NodeConnections node = nodes.get(nodeIndex);
-        ChannelFuture connection = node.openChannel();
+        Future<Channel> connection = node.openChannel();
         connection.addListener(_ -> {
             if (connection.isSuccess()) {
-                sendRequest(node, connection.channel());
+                sendRequest(node, connection.getNow());
             } else {
                 scheduleReconnection();
             }

@@ -4,7 +4,6 @@ import io.edgebid.api.ApiHeaders;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -22,8 +21,11 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnections {
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
     private static final int CONNECT_TIMEOUT_MS = 2_000;
+    /** How long a new connection waits for a lookup before it uses the last known addresses. */
+    private static final int REFRESH_TIMEOUT_MS = 100;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     record Response(int status, boolean leader, byte[] body) {}
@@ -48,20 +52,28 @@ final class NodeConnections {
     }
 
     private final URI url;
+    private final HostAddresses addresses;
     private final EventLoop loop;
     private final @Nullable SSLContext sslContext;
     private final Bootstrap bootstrap;
     private final ConnectionPool pool;
 
-    NodeConnections(EventLoop loop, URI url, @Nullable SSLContext sslContext) {
+    NodeConnections(EventLoop loop, URI url, HostAddresses addresses, @Nullable SSLContext sslContext) {
         this.url = url;
+        this.addresses = addresses;
         this.sslContext = sslContext;
         this.loop = loop;
         bootstrap = new Bootstrap()
                 .group(loop)
                 .channelFactory(NioSocketChannel::new)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .remoteAddress(url.getHost(), url.getPort());
+                .disableResolver()
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        addTls(channel);
+                    }
+                });
         this.pool = new ConnectionPool(loop, this::openPooledChannel);
     }
 
@@ -70,42 +82,40 @@ final class NodeConnections {
     }
 
     /** Opens a connection outside the pool, for a streamed response. The caller adds the HTTP handlers. */
-    ChannelFuture openChannel() {
-        return bootstrap
-                .clone()
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        addTls(channel);
-                    }
-                })
-                .connect();
+    Future<Channel> openChannel() {
+        Promise<Channel> result = loop.newPromise();
+        Future<List<InetAddress>> lookup = addresses.resolveAddresses(loop, REFRESH_TIMEOUT_MS);
+        onSuccess(
+                lookup,
+                result,
+                found -> new ConnectionRace(loop, found, address -> bootstrap.connect(address, url.getPort()), result)
+                        .start());
+        return result;
     }
 
     /** Completes after the TLS handshake, if there is one. */
     private Future<Channel> openPooledChannel() {
         Promise<Channel> result = loop.newPromise();
-        ChannelFuture connection = openChannel();
-        connection.addListener(_ -> {
-            Channel channel = connection.channel();
+        onSuccess(openChannel(), result, channel -> {
+            channel.pipeline()
+                    .addLast(
+                            new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler());
             SslHandler tls = channel.pipeline().get(SslHandler.class);
-            Future<?> ready = tls != null && connection.isSuccess() ? tls.handshakeFuture() : connection;
-            if (connection.isSuccess()) {
-                channel.pipeline()
-                        .addLast(
-                                new HttpClientCodec(),
-                                new HttpObjectAggregator(MAX_RESPONSE_BYTES),
-                                new ResponseHandler());
-            }
-            ready.addListener(_ -> {
-                if (ready.isSuccess()) {
-                    result.trySuccess(channel);
-                } else {
-                    result.tryFailure(ready.cause());
-                }
-            });
+            onSuccess(
+                    tls == null ? loop.newSucceededFuture(channel) : tls.handshakeFuture(), result, result::trySuccess);
         });
         return result;
+    }
+
+    /** Continues with the value of {@code step}, or passes its failure on to {@code result}. */
+    private static <T> void onSuccess(Future<T> step, Promise<?> result, Consumer<T> continuation) {
+        step.addListener(_ -> {
+            if (step.isSuccess()) {
+                continuation.accept(step.getNow());
+            } else {
+                result.tryFailure(step.cause());
+            }
+        });
     }
 
     /** The handler holds back every write, and so the token, until it has verified the node. */
@@ -117,29 +127,35 @@ final class NodeConnections {
         }
     }
 
-    Future<Response> sendRequest(Supplier<FullHttpRequest> requestFactory) {
-        return sendRequest(requestFactory, /* newConnectionRequired= */ false);
+    /** Creates the request once a connection is ready. Cancelling the result closes that connection. */
+    Future<Response> sendRequest(
+            Supplier<FullHttpRequest> requestFactory, RetryPolicy policy, boolean newConnectionRequired) {
+        Promise<Response> response = loop.newPromise();
+        if (addresses.isKnown()) {
+            sendOnPooledChannel(requestFactory, newConnectionRequired, response);
+        } else {
+            onSuccess(
+                    addresses.resolveAddresses(loop, policy.lookupTimeoutMs),
+                    response,
+                    _ -> sendOnPooledChannel(requestFactory, newConnectionRequired, response));
+        }
+        return response;
     }
 
-    /** Creates the request once a connection is ready. Cancelling the result closes that connection. */
-    Future<Response> sendRequest(Supplier<FullHttpRequest> requestFactory, boolean newConnectionRequired) {
-        Promise<Response> response = loop.newPromise();
+    private void sendOnPooledChannel(
+            Supplier<FullHttpRequest> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
         Future<Channel> acquisition = pool.acquireChannel(newConnectionRequired);
         response.addListener(_ -> acquisition.cancel(false));
-        acquisition.addListener(_ -> {
-            if (!acquisition.isSuccess()) {
-                response.tryFailure(acquisition.cause());
-            } else if (response.isCancelled()) {
-                pool.releaseChannel(acquisition.getNow());
+        onSuccess(acquisition, response, channel -> {
+            if (response.isCancelled()) {
+                pool.releaseChannel(channel);
             } else {
-                Channel channel = acquisition.getNow();
                 channel.pipeline().get(ResponseHandler.class).expectResponse(channel, response);
                 FullHttpRequest request = requestFactory.get();
                 request.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
                 channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
             }
         });
-        return response;
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

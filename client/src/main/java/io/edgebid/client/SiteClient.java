@@ -62,7 +62,7 @@ public final class SiteClient {
         loop = transport.assignEventLoop();
         SSLContext sslContext = access.createSslContext();
         nodes = access.nodeUrls().stream()
-                .map(url -> new NodeConnections(loop, url, sslContext))
+                .map(url -> new NodeConnections(loop, url, transport.getAddresses(url.getHost()), sslContext))
                 .toList();
         selector = new NodeSelector(nodes.size(), System.nanoTime());
         authorization = "Bearer " + access.token();
@@ -207,8 +207,8 @@ public final class SiteClient {
 
     private Future<Response> probeNode(int nodeIndex) {
         Call<NodeHealth> call = createHealthCall();
-        Future<Response> response =
-                nodes.get(nodeIndex).sendRequest(() -> call.createRequest(0), /* newConnectionRequired= */ true);
+        Future<Response> response = nodes.get(nodeIndex)
+                .sendRequest(() -> call.createRequest(0), call.policy(), /* newConnectionRequired= */ true);
         Future<?> timer = loop.schedule(() -> response.cancel(false), call.policy().timeoutMs, TimeUnit.MILLISECONDS);
         return response.addListener(_ -> {
             timer.cancel(false);

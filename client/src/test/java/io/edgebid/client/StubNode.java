@@ -20,7 +20,11 @@ final class StubNode implements AutoCloseable {
     private final HttpServer server;
 
     StubNode() throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", requests::add);
+        this(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+    }
+
+    StubNode(InetSocketAddress address) throws IOException {
+        server = HttpServer.create(address, 0, "/", requests::add);
         server.start();
     }
 
