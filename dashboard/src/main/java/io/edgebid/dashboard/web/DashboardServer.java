@@ -83,11 +83,15 @@ public final class DashboardServer implements AutoCloseable {
     }
 
     private Response createResponse(HttpExchange exchange) {
-        String host = exchange.getRequestHeaders().getFirst("Host");
+        URI target = exchange.getRequestURI();
+        // The authority of a target in absolute form overrides Host (RFC 9112, section 3.2.2).
+        String host = target.isAbsolute()
+                ? target.getRawAuthority()
+                : exchange.getRequestHeaders().getFirst("Host");
         if (host == null || !HOST_PATTERN.matcher(host).matches()) {
             return Response.createError(403, "Host must be 127.0.0.1, localhost or [::1], got " + host);
         }
-        URI uri = removeSecret(exchange.getRequestURI().toString());
+        URI uri = removeSecret(target.getRawPath() + (target.getRawQuery() == null ? "" : "?" + target.getRawQuery()));
         if (uri == null) {
             return Response.createError(403, "use the URL that the dashboard printed; it changes at each start");
         }

@@ -78,6 +78,28 @@ class DashboardServerTest {
         assertThat(changedSites).containsExactly("a&b");
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, localhost:9, other.invalid", "403, other.invalid, localhost"})
+    void takesTheHostFromAnAbsoluteTarget(int expectedStatus, String authority, String host) throws IOException {
+        String target = "http://" + authority + server.getUrl().getPath() + "api/city?period_s=120";
+
+        assertThat(sendRawRequest("GET " + target, host, "Accept: */*")).startsWith("HTTP/1.1 " + expectedStatus);
+    }
+
+    @Test
+    void answersAHalfClosedRequestWithADate() throws IOException {
+        try (Socket socket =
+                new Socket(server.getUrl().getHost(), server.getUrl().getPort())) {
+            String request = "GET " + server.getUrl().getPath() + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            socket.shutdownOutput();
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200")
+                    .contains("\r\nDate: ");
+        }
+    }
+
     @Test
     void namesAPortThatIsInUse() {
         int port = server.getUrl().getPort();

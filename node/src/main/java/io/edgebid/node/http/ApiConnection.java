@@ -9,7 +9,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -27,6 +29,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
@@ -35,6 +38,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,9 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int MAX_PIPELINED_REQUEST_COUNT = 128;
     /** A decoded header occupies 30 times the bytes of the shortest one. */
     private static final int MAX_HEADER_COUNT = 100;
+
+    /** The scheme and authority of a target in absolute form (RFC 9112, section 3.2.2). */
+    private static final Pattern ORIGIN_PATTERN = Pattern.compile("(?i)^https?://[^/?#]*/?");
 
     private static final Logger LOG = LoggerFactory.getLogger(ApiConnection.class);
 
@@ -77,6 +84,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.router = router;
         this.requestTimeout = limits.requestTimeout();
         this.responses = new ResponseQueue(channel, server::isLeader, router.getObserver());
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        if (channel.pipeline().get(SslHandler.class) != null) {
+            channel.pipeline().addFirst(new CloseNotifyDelayHandler(responses));
+        }
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(0, 0, limits.idleTimeout().toNanos(), NANOSECONDS),
@@ -130,6 +141,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
             var _ = context.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            endInput();
         }
     }
 
@@ -141,8 +154,19 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         var _ = context.close();
     }
 
+    private void endInput() {
+        if (partialRequest != null && !closing) {
+            sendLastResponse(ProblemType.INVALID_REQUEST.createProblem("the connection ended inside the request body"));
+        }
+        receivingRequest = false;
+        cancelRequestTimer();
+        responses.endInput();
+    }
+
     private void receiveHead(HttpRequest head) {
-        QueryStringDecoder target = new QueryStringDecoder(head.uri());
+        String uri = head.uri();
+        QueryStringDecoder target = new QueryStringDecoder(
+                uri.startsWith("/") ? uri : ORIGIN_PATTERN.matcher(uri).replaceFirst("/"));
         Router.Match match = router.matchPath(target.rawPath());
         Route route = match.routesByMethod().get(head.method());
         Role role = server.authenticateRequest(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -35,6 +36,9 @@ final class ResponseQueue {
     private final BooleanSupplier leadership;
     private final ApiObserver observer;
     private final Queue<Exchange> exchanges = new ArrayDeque<>(1);
+    private Runnable emptyCallback = () -> {};
+    private boolean inputEnded;
+    private boolean outputEnded;
 
     ResponseQueue(Channel channel, BooleanSupplier leadership, ApiObserver observer) {
         this.observer = observer;
@@ -50,6 +54,19 @@ final class ResponseQueue {
         exchanges.add(new Exchange(head, handler));
         if (exchanges.size() == 1) {
             startExchange(exchanges.element());
+        }
+    }
+
+    /** Sets what runs whenever the last due response has been written to a connection that stays open. */
+    void onEmpty(Runnable callback) {
+        emptyCallback = callback;
+    }
+
+    /** The client sends nothing more, but may still read. Closes the connection once no response is due. */
+    void endInput() {
+        inputEnded = true;
+        if (exchanges.isEmpty() || outputEnded) {
+            var _ = channel.close();
         }
     }
 
@@ -92,7 +109,9 @@ final class ResponseQueue {
     private void startResponse(HttpRequest head, HttpResponse response) {
         observer.onResponse(response.status().code());
         HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), HttpUtil.isKeepAlive(head));
-        response.headers().add(LEADER_HEADER, String.valueOf(leadership.getAsBoolean()));
+        response.headers()
+                .add(LEADER_HEADER, String.valueOf(leadership.getAsBoolean()))
+                .add(HttpHeaderNames.DATE, HttpDate.getCurrentText());
     }
 
     private void finishExchange(HttpRequest head, boolean written) {
@@ -100,8 +119,13 @@ final class ResponseQueue {
             exchanges.remove();
             if (!exchanges.isEmpty()) {
                 startExchange(exchanges.element());
+            } else if (inputEnded) {
+                var _ = channel.close();
+            } else {
+                emptyCallback.run();
             }
-        } else if (written && channel instanceof DuplexChannel socket) {
+        } else if (written && !inputEnded && channel instanceof DuplexChannel socket) {
+            outputEnded = true;
             // Closing with unread input would reset the connection before the client has read the response.
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             (tls == null ? channel.newSucceededFuture() : tls.closeOutbound()).addListener(_ -> {

@@ -23,7 +23,7 @@ class RequestAgeTest {
             Channel listener = loop.bindListener(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     channel -> channel.pipeline().addLast(server));
-            try (TestConnection connection = new TestConnection(listener.localAddress())) {
+            try (TestConnection connection = new TestConnection(listener.localAddress(), null)) {
                 connection.sendText(TestConnection.formatRequest("POST /v1/tasks/a/offload", ""));
                 Thread.sleep(200);
                 listener.config().setAutoRead(true);

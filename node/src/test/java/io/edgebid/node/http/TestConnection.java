@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.TreeMap;
+import javax.net.ssl.SSLContext;
 
 /** A raw socket, which can send what an HTTP client library would reject. */
 final class TestConnection implements AutoCloseable {
@@ -18,11 +19,15 @@ final class TestConnection implements AutoCloseable {
 
     record Response(int status, Map<String, String> headers, String body) {}
 
-    private final Socket socket = new Socket();
+    private final Socket tcpSocket = new Socket();
+    private final Socket socket;
     private final BufferedReader reader;
 
-    TestConnection(SocketAddress address) throws IOException {
-        socket.connect(address);
+    TestConnection(SocketAddress address, SSLContext tls) throws IOException {
+        tcpSocket.connect(address);
+        socket = tls == null
+                ? tcpSocket
+                : tls.getSocketFactory().createSocket(tcpSocket, null, 0, /* autoClose= */ false);
         socket.setSoTimeout(30_000);
         reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     }
@@ -38,6 +43,16 @@ final class TestConnection implements AutoCloseable {
     TestConnection sendText(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(UTF_8));
         return this;
+    }
+
+    /** With TLS, this sends {@code close_notify} and no FIN. */
+    TestConnection shutdownOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
+    void shutdownTcpOutput() throws IOException {
+        tcpSocket.shutdownOutput();
     }
 
     Response readHead() throws IOException {
@@ -94,5 +109,6 @@ final class TestConnection implements AutoCloseable {
     @Override
     public void close() throws IOException {
         socket.close();
+        tcpSocket.close();
     }
 }

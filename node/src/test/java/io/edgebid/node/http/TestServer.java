@@ -1,5 +1,7 @@
 package io.edgebid.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -8,12 +10,23 @@ import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.tls.CertificateAuthority;
+import io.edgebid.node.tls.Credential;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.util.List;
@@ -31,14 +44,17 @@ final class TestServer implements NodeService, AutoCloseable {
     volatile NodeStatus status = new NodeStatus(null, true, true);
     volatile RecoveryResult recoveryResult;
 
-    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(
+            1, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final ApiServer apiServer;
     private final SocketAddress address;
 
     TestServer(ApiServer.Limits limits) {
+        apiServer = new ApiServer(TokenFile.ofOperator("secret"), this, limits);
         address = new ServerBootstrap()
                 .group(loop)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(new ApiServer(TokenFile.ofOperator("secret"), this, limits))
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .childHandler(apiServer)
                 .bind(InetAddress.getLoopbackAddress(), 0)
                 .syncUninterruptibly()
                 .channel()
@@ -46,7 +62,32 @@ final class TestServer implements NodeService, AutoCloseable {
     }
 
     TestConnection openConnection() throws IOException {
-        return new TestConnection(address);
+        return new TestConnection(address, null);
+    }
+
+    /** Makes the server require TLS, with the provider that a node uses. */
+    TestConnection openTlsConnection() throws IOException, InterruptedException {
+        Credential credential = CertificateAuthority.generate().getCredential();
+        SslContext serverContext = SslContextBuilder.forServer(
+                        toStream(credential.certificate()), toStream(credential.privateKey()))
+                .build();
+        loop.submit(() -> apiServer.requireTls(serverContext::newHandler)).sync();
+        JdkSslContext clientContext = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(toStream(credential.certificate()))
+                .build();
+        return new TestConnection(address, clientContext.context());
+    }
+
+    private static InputStream toStream(String text) {
+        return new ByteArrayInputStream(text.getBytes(UTF_8));
+    }
+
+    /** The calling test needs a timeout. */
+    void waitUntilNoConnections() throws InterruptedException {
+        while (loop.submit(apiServer::getConnectionCount).sync().getNow() > 0) {
+            Thread.sleep(10);
+        }
     }
 
     TestConnection.Response sendRequest(String methodAndPath, String body, String... headers) throws IOException {
