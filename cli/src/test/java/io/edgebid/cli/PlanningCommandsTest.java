@@ -73,7 +73,7 @@ class PlanningCommandsTest {
                 .contains("3 of priority 7", "hosting_limit=3");
 
         Files.writeString(directory.resolve("drain.jsonl"), "{\"at_ms\": 0, \"op\": \"drain\", \"site\": \"b\"}");
-        assertThat(commands.runCommand(0, "simulate exported --overlay drain.jsonl --burst 4 --output run"))
+        assertThat(commands.runCommand(0, "simulate exported --overlay drain.jsonl --burst 4 --output run --overwrite"))
                 .contains("4 of priority 7", "draining=4");
     }
 }

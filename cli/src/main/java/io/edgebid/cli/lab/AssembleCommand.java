@@ -2,6 +2,7 @@ package io.edgebid.cli.lab;
 
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.bench.DriverRun;
+import io.edgebid.lab.bench.OutputDirectory;
 import io.edgebid.lab.bench.RecordAssembler;
 import io.edgebid.lab.record.RunRecord;
 import java.io.IOException;
@@ -37,12 +38,15 @@ public final class AssembleCommand implements Callable<Integer> {
     Path faultsFile;
 
     @Mixin
+    OverwriteOption overwrite;
+
+    @Mixin
     OutputOptions outputOptions;
 
     @Override
     public Integer call() throws IOException {
-        RunRecord record =
-                RecordAssembler.assembleRecord(DriverRun.read(output), recordDirectories, faultsFile, output);
+        RunRecord record = RecordAssembler.assembleRecord(
+                DriverRun.read(output), recordDirectories, faultsFile, new OutputDirectory(output, overwrite.enabled));
         return ReportPrinter.printReport(outputOptions, record, output);
     }
 }

@@ -3,6 +3,7 @@ package io.edgebid.cli.lab;
 import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.bench.Benchmark;
+import io.edgebid.lab.bench.OutputDirectory;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.Scenario;
@@ -34,7 +35,7 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--output",
             required = true,
             paramLabel = "DIR",
-            description = "A new directory, or an earlier run's, which is replaced.")
+            description = "For the run record: a new or empty directory.")
     Path output;
 
     @Option(
@@ -52,12 +53,16 @@ public final class BenchCommand implements Callable<Integer> {
     LaunchOptions launchOptions;
 
     @Mixin
+    OverwriteOption overwrite;
+
+    @Mixin
     OutputOptions outputOptions;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = Scenario.read(scenarioDirectory);
-        Benchmark benchmark = new Benchmark(scenario, output, outputOptions::printProgress);
+        Benchmark benchmark =
+                new Benchmark(scenario, new OutputDirectory(output, overwrite.enabled), outputOptions::printProgress);
         if (clusterDirectory == null) {
             RunRecord record = benchmark.runOnNewCluster(
                     launchOptions.createLauncher(outputOptions), clusterOptions.createSpec(scenario.city()));
@@ -74,7 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private void rejectNodeOptions() {
         for (var option : spec.commandLine().getParseResult().matchedOptions()) {
-            if (!Set.of("--output", "--cluster", "--json").contains(option.longestName())) {
+            if (!Set.of("--output", "--overwrite", "--cluster", "--json").contains(option.longestName())) {
                 throw new IllegalArgumentException(
                         option.longestName() + " cannot change the running nodes of --cluster");
             }

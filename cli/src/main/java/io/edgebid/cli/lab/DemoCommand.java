@@ -5,6 +5,7 @@ import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.dashboard.Dashboard;
 import io.edgebid.lab.bench.Benchmark;
+import io.edgebid.lab.bench.OutputDirectory;
 import io.edgebid.lab.cluster.Cluster;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.ClusterSpec;
@@ -59,6 +60,9 @@ public final class DemoCommand implements Callable<Integer> {
     LaunchOptions launchOptions;
 
     @Mixin
+    OverwriteOption overwrite;
+
+    @Mixin
     OutputOptions outputOptions;
 
     @Override
@@ -70,7 +74,8 @@ public final class DemoCommand implements Callable<Integer> {
                 "One of %d sites gets %d requests in %d ms, and negotiates with the others for capacity.%n",
                 siteCount, REQUEST_COUNT, BURST_MS);
 
-        Benchmark benchmark = new Benchmark(scenario, directory, outputOptions::printProgress);
+        Benchmark benchmark = new Benchmark(
+                scenario, new OutputDirectory(directory, overwrite.enabled), outputOptions::printProgress);
         try (Cluster cluster = benchmark.startCluster(
                         launchOptions.createLauncher(outputOptions), ClusterSpec.of(scenario.city()));
                 ClientTransport transport = new ClientTransport(1)) {

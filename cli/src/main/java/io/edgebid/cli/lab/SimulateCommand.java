@@ -45,7 +45,8 @@ import picocli.CommandLine.Spec;
         })
 @SuppressWarnings("NullAway.Init")
 public final class SimulateCommand implements Callable<Integer> {
-    private static final Set<String> RANDOM_OPTIONS = Set.of("--random", "--seeds", "--output", "--trace", "--json");
+    private static final Set<String> RANDOM_OPTIONS =
+            Set.of("--random", "--seeds", "--output", "--trace", "--overwrite", "--json");
     private static final int PROGRESS_SEED_COUNT = 5000;
 
     @Spec
@@ -55,10 +56,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Nullable
     Path scenarioDirectory;
 
-    @Option(
-            names = "--output",
-            paramLabel = "DIR",
-            description = "For the run record: a new directory, or an earlier run's, which is replaced.")
+    @Option(names = "--output", paramLabel = "DIR", description = "For the run record: a new or empty directory.")
     @Nullable
     Path outputDirectory;
 
@@ -96,6 +94,9 @@ public final class SimulateCommand implements Callable<Integer> {
             defaultValue = "1..1000",
             description = "The seeds for --random, or one seed (default: 1..1000).")
     String seeds;
+
+    @Mixin
+    OverwriteOption overwrite;
 
     @Mixin
     OutputOptions outputOptions;
@@ -141,7 +142,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 || !arguments.matchedOptions().stream()
                         .allMatch(option -> RANDOM_OPTIONS.contains(option.longestName()))) {
             throw new ParameterException(
-                    spec.commandLine(), "--random takes only --seeds, --output, --trace and --json");
+                    spec.commandLine(), "--random takes only --seeds, --output, --trace, --overwrite and --json");
         }
         SeedRange range = SeedRange.parseRange(seeds);
         Map<String, Long> runCounts = Map.of();
@@ -180,11 +181,20 @@ public final class SimulateCommand implements Callable<Integer> {
         }
     }
 
-    /** Opens the trace first, so that a bad path leaves an earlier run's record in place. */
+    /** Checks both outputs before it changes either, so that a refusal costs no file. */
     private <T> T runSimulation(Function<@Nullable Consumer<String>, T> simulation) throws IOException {
+        // A pipe, a terminal or an empty file has nothing to lose.
+        if (traceFile != null && !overwrite.enabled && Files.isRegularFile(traceFile) && Files.size(traceFile) > 0) {
+            throw new IllegalArgumentException(traceFile + " already exists; choose another file, or pass --overwrite");
+        }
+        OutputDirectory output =
+                outputDirectory == null ? null : new OutputDirectory(outputDirectory, overwrite.enabled);
+        if (output != null) {
+            output.reserve();
+        }
         try (PrintWriter writer = traceFile == null ? null : new PrintWriter(Files.newBufferedWriter(traceFile))) {
-            if (outputDirectory != null) {
-                OutputDirectory.prepare(outputDirectory);
+            if (output != null) {
+                output.prepare();
             }
             T result = simulation.apply(writer == null ? null : writer::println);
             if (writer != null && writer.checkError()) {

@@ -111,7 +111,7 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
         NodeJvm recordingJvm = jvm.withOptions("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recordingName);
         Scenario scenario = TrainingScenario.create();
         ClusterSpec spec = ClusterSpec.of(scenario.city());
-        var _ = new Benchmark(scenario, directory, _ -> {})
+        var _ = new Benchmark(scenario, new OutputDirectory(directory, /* overwrite= */ false), _ -> {})
                 .runOnNewCluster(new ClusterLauncher(_ -> recordingJvm, _ -> {}), spec);
         return FileTrees.listTree(directory).stream()
                 .filter(file -> file.endsWith(recordingName))

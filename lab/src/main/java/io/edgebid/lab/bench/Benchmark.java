@@ -11,14 +11,13 @@ import io.edgebid.lab.cluster.ReadinessMonitor;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.Scenario;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** One run of a scenario on real nodes, recorded in {@code output}. */
-public record Benchmark(Scenario scenario, Path output, Consumer<String> progress) {
+public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<String> progress) {
     /** Starts the city on this host, replays the scenario and stops the city. A node that exits fails the run. */
     public RunRecord runOnNewCluster(ClusterLauncher launcher, ClusterSpec spec)
             throws IOException, InterruptedException {
@@ -35,14 +34,14 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
     public Cluster startCluster(ClusterLauncher launcher, ClusterSpec spec) throws IOException, InterruptedException {
         // A refusal must not cost the earlier run's record.
         HostMemory.checkCapacity(spec.directory().listNodes().size());
-        OutputDirectory.prepare(output);
-        return launcher.startCity(spec, output.resolve(OutputDirectory.CLUSTER_DIRECTORY));
+        output.prepare();
+        return launcher.startCity(spec, output.path().resolve(OutputDirectory.CLUSTER_DIRECTORY));
     }
 
     public DriverRun replayScenario(Cluster cluster) {
         ClusterManifest manifest = ClusterManifest.read(cluster.getDirectory().root());
         DriverRun run =
-                LoadDriver.replayScenario(scenario, manifest, cluster, progress, result -> result.write(output));
+                LoadDriver.replayScenario(scenario, manifest, cluster, progress, result -> result.write(output.path()));
         cluster.checkNodesAlive();
         return run;
     }
@@ -62,7 +61,7 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
             throw new IllegalArgumentException(
                     "the nodes in " + ClusterManifest.FILE_NAME + " are not those of the scenario's city");
         }
-        OutputDirectory.prepare(output);
+        output.prepare();
         ReadinessMonitor.waitUntilReached(ReadinessMonitor.Stage.CONNECTED, manifest, Map.of(), () -> {}, progress);
         try (RemoteCluster cluster = new RemoteCluster(manifest)) {
             List<HostClock> clocks =
@@ -72,11 +71,11 @@ public record Benchmark(Scenario scenario, Path output, Consumer<String> progres
                     manifest,
                     cluster,
                     progress,
-                    result -> result.withHosts(clocks).write(output));
+                    result -> result.withHosts(clocks).write(output.path()));
             run.withHosts(clocks.stream()
                             .map(clock -> includeDrift(clock, cluster))
                             .toList())
-                    .writeSummary(output);
+                    .writeSummary(output.path());
         }
     }
 

@@ -35,15 +35,16 @@ public final class RecordAssembler {
     private RecordAssembler() {}
 
     /**
-     * Writes the run record to {@code output}, replacing an earlier assembly.
+     * Writes the run record to {@code output}.
      *
      * @param faultsFile one {@link HostFault} a line
      */
     public static RunRecord assembleRecord(
-            DriverRun run, List<Path> recordDirectories, @Nullable Path faultsFile, Path output) throws IOException {
+            DriverRun run, List<Path> recordDirectories, @Nullable Path faultsFile, OutputDirectory output)
+            throws IOException {
         List<HistoryLine> history = faultsFile == null ? run.history() : addHostFaults(run, faultsFile);
         List<NodeId> nodes = run.createDirectory().listNodes();
-        Map<Path, NodeFile> filesByTarget = findNodeFiles(recordDirectories, output);
+        Map<Path, NodeFile> filesByTarget = findNodeFiles(recordDirectories, output.path());
         Set<NodeId> missingNodes = new LinkedHashSet<>(nodes);
         filesByTarget.values().forEach(file -> missingNodes.remove(file.node()));
         if (!missingNodes.isEmpty()) {
@@ -54,7 +55,7 @@ public final class RecordAssembler {
         List<HostClock> hosts = run.summary().hosts();
         Map<NodeId, Long> offsetsUs = new HashMap<>();
         hosts.forEach(host -> host.nodes().forEach(node -> offsetsUs.put(node, host.getOffsetUs())));
-        OutputDirectory.deleteEntries(output, OutputDirectory.NODE_RECORD_DIRECTORIES);
+        output.prepareAssembly();
         for (Map.Entry<Path, NodeFile> entry : filesByTarget.entrySet()) {
             NodeFile file = entry.getValue();
             copyLog(file.source(), entry.getKey(), offsetsUs.getOrDefault(file.node(), 0L));
@@ -63,7 +64,7 @@ public final class RecordAssembler {
                 nodes.size(),
                 HostClock.computeClockErrorUs(hosts),
                 run.summary().endUs());
-        return new RunDirectory(output).completeRecord(run.city(), metadata, history);
+        return new RunDirectory(output.path()).completeRecord(run.city(), metadata, history);
     }
 
     private static Map<Path, NodeFile> findNodeFiles(List<Path> recordDirectories, Path output) throws IOException {

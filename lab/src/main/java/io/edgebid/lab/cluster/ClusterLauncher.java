@@ -65,7 +65,12 @@ public final class ClusterLauncher {
             String token = TokenFile.generateToken();
             if (Files.exists(path.resolve(ClusterManifest.FILE_NAME))) {
                 checkSameSites(directory, spec.directory());
-                token = ClusterManifest.read(path).token();
+                ClusterManifest manifest = ClusterManifest.read(path);
+                if (manifest.nodes().size() != nodes.size()) {
+                    throw new IllegalArgumentException(
+                            path + " holds one host of a city from 'cluster init'; start it with 'cluster start'");
+                }
+                token = manifest.token();
             }
             Map<NodeId, NodeAddress> addresses =
                     ports.reserveAddresses(nodes, directory.root().toString().hashCode());

@@ -64,7 +64,7 @@ class RecordAssemblerTest {
 
     @Test
     void correctsEachHostsClockOffset() throws IOException {
-        RunRecord record = RecordAssembler.assembleRecord(RUN, recordDirectories, null, output);
+        RunRecord record = assembleRecord(recordDirectories, null, false);
 
         assertThat(record.executionLogs())
                 .hasSize(6)
@@ -76,7 +76,7 @@ class RecordAssemblerTest {
     @Test
     void rejectsAMissingHost() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> RecordAssembler.assembleRecord(RUN, recordDirectories.subList(0, 3), null, output))
+                .isThrownBy(() -> assembleRecord(recordDirectories.subList(0, 3), null, false))
                 .withMessageContaining("b.1/0");
         assertThat(output).isEmptyDirectory();
     }
@@ -88,7 +88,7 @@ class RecordAssemblerTest {
                 {"op": "partition", "hosts": ["x", "y"], "scheduled_us": 2000000, "applied_us": 2000500}
                 """);
 
-        RunRecord record = RecordAssembler.assembleRecord(RUN, recordDirectories, faultsFile, output);
+        RunRecord record = assembleRecord(recordDirectories, faultsFile, false);
 
         assertThat(record.history())
                 .extracting(HistoryLine::event)
@@ -107,27 +107,45 @@ class RecordAssemblerTest {
                 {"op": "pause", "hosts": ["x"], "nodes": ["%s"], "scheduled_us": 3000000, "applied_us": 3000500}
                 """;
         Path faultsFile = Files.writeString(directory.resolve("faults.jsonl"), fault.formatted("b.1.2"));
-        assertThat(RecordAssembler.assembleRecord(RUN, recordDirectories, faultsFile, output)
-                        .history())
+        assertThat(assembleRecord(recordDirectories, faultsFile, false).history())
                 .extracting(HistoryLine::event)
                 .containsExactly(new WorkloadEvent.Pause(2000.0, "b.1", new MachineSelector.Index(2)));
 
         Files.writeString(faultsFile, fault.formatted("a.0"));
-        assertThatThrownBy(() -> RecordAssembler.assembleRecord(RUN, recordDirectories, faultsFile, output))
+        assertThatThrownBy(() -> assembleRecord(recordDirectories, faultsFile, false))
                 .hasMessageContaining("node a.0 is not on the hosts [x]");
     }
 
     @Test
+    void replacesAnEarlierAssemblyOnlyWhenAsked() throws IOException {
+        var _ = assembleRecord(recordDirectories, null, false);
+        Path oldLog = Files.createFile(output.resolve("executions/old.jsonl"));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> assembleRecord(recordDirectories, null, false))
+                .withMessageContaining("--overwrite");
+        assertThat(oldLog).exists();
+
+        assertThat(assembleRecord(recordDirectories, null, true).executionLogs())
+                .hasSize(6);
+    }
+
+    @Test
     void replacesOnlyAnEarlierRunsFiles() throws IOException {
-        OutputDirectory.prepare(output);
-        var _ = RecordAssembler.assembleRecord(RUN, recordDirectories, null, output);
+        new OutputDirectory(output, false).prepare();
+        var _ = assembleRecord(recordDirectories, null, false);
         Path notes = Files.createFile(output.resolve("notes.txt"));
 
-        OutputDirectory.prepare(output);
-        assertThatIllegalArgumentException().isThrownBy(() -> OutputDirectory.prepare(recordDirectories.getFirst()));
+        new OutputDirectory(output, true).prepare();
+        assertThatIllegalArgumentException()
+                .isThrownBy(new OutputDirectory(recordDirectories.getFirst(), true)::prepare);
 
         assertThat(notes).exists();
         assertThat(output.resolve("executions")).doesNotExist();
         assertThat(recordDirectories.getFirst().resolve("executions")).isNotEmptyDirectory();
+    }
+
+    private RunRecord assembleRecord(List<Path> sources, Path faultsFile, boolean overwrite) throws IOException {
+        return RecordAssembler.assembleRecord(RUN, sources, faultsFile, new OutputDirectory(output, overwrite));
     }
 }
