@@ -140,7 +140,7 @@ class ClusterChecker:
         context = ssl.create_default_context(cafile=files["authority_file"])
         context.check_hostname = False  # A node's identity is a URI, not a host name.
         context.load_cert_chain(files["certificate_file"], files["private_key_file"])
-        context.set_alpn_protocols(["edgebid/1"])
+        context.set_alpn_protocols(["edgebid/2"])
         for use_tls, payload in ((False, b"GET / HTTP/1.1\r\n\r\n"), (True, struct.pack(">IQ", 8, 0) + b"\xff" * 8),
                                  (True, struct.pack(">IQ", 2**31 - 1, 0)), (True, struct.pack(">iQ", -5, 0))):
             connection = socket.create_connection((host, int(port)), timeout=3)

@@ -15,7 +15,10 @@ import java.util.zip.CRC32C;
 /** A file of checksummed records that is replaced atomically and then appended to. See docs/replication.md. */
 public final class WriteAheadLog implements AutoCloseable {
     private static final int MAGIC = 0x4542574c; // "EBWL"
-    private static final int VERSION = 1;
+    /** Has the layout of version 1. A release that reads only that one would misread the ledger, and now refuses it. */
+    private static final int VERSION = 2;
+
+    private static final int MIN_VERSION = 1;
     private static final int FILE_HEADER_BYTES = 16;
     private static final int RECORD_HEADER_BYTES = 12;
     private static final int SECTOR_BYTES = 512;
@@ -100,9 +103,10 @@ public final class WriteAheadLog implements AutoCloseable {
         if (data.limit() < FILE_HEADER_BYTES || data.getInt(0) != MAGIC) {
             throw createCorruptionError(name, 0);
         }
-        if (data.getInt(4) != VERSION) {
-            throw new IOException(
-                    "file '%s' has format version %d, expected %d".formatted(name, data.getInt(4), VERSION));
+        int version = data.getInt(4);
+        if (version < MIN_VERSION || version > VERSION) {
+            throw new IOException("file '%s' has format version %d, expected %d to %d"
+                    .formatted(name, version, MIN_VERSION, VERSION));
         }
         if (data.getInt(12) != computeChecksum(data, 0, 12)) {
             throw createCorruptionError(name, 0);

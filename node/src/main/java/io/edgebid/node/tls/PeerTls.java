@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's credentials, for TLS 1.3 in which both sides present a certificate of the city's authority. */
 public final class PeerTls {
     /** The wire format's version, negotiated with ALPN so that it costs no round trip. */
-    public static final String PROTOCOL = "edgebid/1";
+    public static final String PROTOCOL = "edgebid/2";
 
     private final X509Certificate[] authorities;
     private final X509Certificate[] chain;
@@ -146,7 +146,8 @@ public final class PeerTls {
                 (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
         NodeId peer = new NodeId(identity.site(), identity.index());
         if (!PROTOCOL.equals(handler.applicationProtocol())) {
-            throw new SSLException(peer + " does not support protocol version " + PROTOCOL);
+            throw new SSLException(peer + " does not support protocol version " + PROTOCOL
+                    + ": it runs an incompatible release of edgebid, so upgrade all nodes of the city together");
         }
         return peer;
     }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * The wire format: a 4-byte body length and an 8-byte send time, both big-endian, then a protobuf {@link Frame}. A
- * message with an empty body only tests the connection.
+ * message with an empty body only tests the connection. One with an unknown body, from a later release, is skipped.
  */
 final class FrameCodec extends ByteToMessageDecoder {
     static final int MAX_FRAME_BYTES = 4 << 20;
@@ -45,17 +45,16 @@ final class FrameCodec extends ByteToMessageDecoder {
         if (length > 0) {
             byte[] body = new byte[(int) length];
             input.readBytes(body);
-            frames.add(new ReceivedFrame(parseFrame(body), sentNanos));
+            Frame frame = parseFrame(body);
+            if (frame.getBodyCase() != Frame.BodyCase.BODY_NOT_SET) {
+                frames.add(new ReceivedFrame(frame, sentNanos));
+            }
         }
     }
 
     private Frame parseFrame(byte[] body) {
         try {
-            Frame frame = Frame.parseFrom(body);
-            if (frame.getBodyCase() == Frame.BodyCase.BODY_NOT_SET) {
-                throw rejectInput("malformed frame: it has no known body");
-            }
-            return frame;
+            return Frame.parseFrom(body);
         } catch (InvalidProtocolBufferException e) {
             throw rejectInput("malformed frame: " + e.getMessage());
         }

@@ -109,8 +109,11 @@ class WriteAheadLogTest {
     @Test
     void rejectsUnknownVersion() throws IOException {
         byte[] content = createContent();
-        content[7] = 2;
-        assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' has format version 2, expected 1");
+        assertThat(content[7])
+                .as("version, which release 0.1.0 must not accept")
+                .isEqualTo((byte) 2);
+        content[7] = 3;
+        assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' has format version 3, expected 1 to 2");
     }
 
     @Test

@@ -88,22 +88,17 @@ class FrameCodecFuzzTest {
                 break;
             }
             if (length > 0) {
-                Frame frame = parseOrDefault(stream.slice(stream.position(), length));
-                if (frame.getBodyCase() == Frame.BodyCase.BODY_NOT_SET) {
+                try {
+                    Frame frame = Frame.parseFrom(stream.slice(stream.position(), length));
+                    if (frame.getBodyCase() != Frame.BodyCase.BODY_NOT_SET) {
+                        frames.add(new FrameCodec.ReceivedFrame(frame, sentNanos));
+                    }
+                } catch (InvalidProtocolBufferException _) {
                     return new Result(frames, 1);
                 }
-                frames.add(new FrameCodec.ReceivedFrame(frame, sentNanos));
                 stream.position(stream.position() + length);
             }
         }
         return new Result(frames, 0);
-    }
-
-    private static Frame parseOrDefault(ByteBuffer body) {
-        try {
-            return Frame.parseFrom(body);
-        } catch (InvalidProtocolBufferException _) {
-            return Frame.getDefaultInstance();
-        }
     }
 }

@@ -62,7 +62,6 @@ class PeerRejectionTest {
                 arguments("may send only envelopes, got REPLICATION", encodeMessage(createReplication(8))),
                 arguments("may send only envelopes, got RELAYED", encodeMessage(relayed)),
                 arguments("malformed frame", encodeMessage(3, new byte[] {10, 100, 1})),
-                arguments("no known body", encodeMessage(2, new byte[] {120, 1})),
                 arguments("at most 4194304 bytes, got 4194305", encodeMessage((4 << 20) + 1, new byte[0])),
                 arguments("at most 4194304 bytes, got 4294967295", encodeMessage(-1, new byte[0])));
     }
@@ -115,10 +114,24 @@ class PeerRejectionTest {
     }
 
     @Test
-    void rejectsAnUnknownProtocolVersion() throws Exception {
-        sendUntilClosed(AUTHORITY, B0, "edgebid/99", new byte[0]);
+    void skipsAFrameWithAnUnknownBody() throws Exception {
+        try (Socket socket = network.connectSocket(A0, B0)) {
+            // Field 1000, with an empty message.
+            socket.getOutputStream().write(encodeMessage(3, new byte[] {(byte) 0xc2, 0x3e, 0}));
+            socket.getOutputStream().write(encodeMessage(createEnvelope(1)));
 
-        assertThat(takeNext(a0.warnings)).contains("b/0 does not support protocol version " + PeerTls.PROTOCOL);
+            a0.expectFrame(B0, createEnvelope(1));
+            assertThat(a0.warnings).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"edgebid/1", "edgebid/99"})
+    void rejectsAnotherProtocolVersion(String protocol) throws Exception {
+        sendUntilClosed(AUTHORITY, B0, protocol, new byte[0]);
+
+        assertThat(takeNext(a0.warnings))
+                .contains("b/0 does not support protocol version edgebid/2", "incompatible release");
         expectOnlyLaterFrames();
     }
 
