@@ -91,6 +91,7 @@ public final class NodeServer {
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
         Platform platform = new Platform(
                 loop, transport, dataDirectory.openDisk(), InstantSource.system(), random, fatalErrorHandler);
+        transport.restoreAddresses(platform.disk());
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));
         apiServer = new ApiServer(loaded.tokens(), node);

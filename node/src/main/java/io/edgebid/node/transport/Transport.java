@@ -1,9 +1,12 @@
 package io.edgebid.node.transport;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
 import io.edgebid.node.emulation.LinkEmulator;
+import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.tls.PeerTls;
@@ -13,7 +16,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -26,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -49,6 +50,7 @@ public final class Transport implements Network {
     private final @Nullable LinkEmulator emulator;
     private final Consumer<String> warningLog;
     private final DialScheduler dialScheduler;
+    private final AddressCache addressCache;
     private final Map<NodeId, Peer> peers = new HashMap<>();
     private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
     private final SequencedSet<Connection> incomingHandshakes = new LinkedHashSet<>();
@@ -64,6 +66,17 @@ public final class Transport implements Network {
             PeerTls tls,
             @Nullable LinkEmulator emulator,
             Consumer<String> warningLog) {
+        this(self, entries, loop, tls, emulator, warningLog, InetAddress::getByName);
+    }
+
+    Transport(
+            NodeId self,
+            Map<NodeId, PeerEntry> entries,
+            NettyEventLoop loop,
+            PeerTls tls,
+            @Nullable LinkEmulator emulator,
+            Consumer<String> warningLog,
+            AddressCache.Resolver resolver) {
         this.self = self;
         this.entries = entries;
         this.loop = loop;
@@ -71,6 +84,12 @@ public final class Transport implements Network {
         this.emulator = emulator;
         this.warningLog = warningLog;
         dialScheduler = new DialScheduler(loop, this::dialPeer);
+        addressCache = new AddressCache(loop, resolver, warningLog);
+    }
+
+    /** Keeps the peers' last known addresses on {@code disk}, across restarts. Called before any connection exists. */
+    public void restoreAddresses(Disk disk) {
+        addressCache.restoreAddresses(disk);
     }
 
     /**
@@ -131,6 +150,9 @@ public final class Transport implements Network {
             }
         }
         peers.keySet().retainAll(entries.keySet());
+        addressCache.retainHosts(entries.values().stream()
+                .map(entry -> entry.address().getHostString())
+                .collect(toSet()));
         keepConnected(keptNodes);
     }
 
@@ -179,6 +201,9 @@ public final class Transport implements Network {
         peer.addConnection(connection);
         if (connection.isDialed()) {
             dialScheduler.onDialEnded(peer);
+        } else if (connection.getChannel().remoteAddress() instanceof InetSocketAddress source) {
+            addressCache.recordSourceAddress(
+                    Objects.requireNonNull(entries.get(peer.getId())).address().getHostString(), source.getAddress());
         }
     }
 
@@ -226,7 +251,6 @@ public final class Transport implements Network {
     }
 
     private void dialPeer(Peer peer) {
-
         // A loop that shuts down closes every connection, which would otherwise be dialed again.
         if (loop.isClosed()) {
             return;
@@ -237,31 +261,17 @@ public final class Transport implements Network {
             onDialFailed(peer);
             return;
         }
-        String host = entry.address().getHostString();
-        int port = entry.address().getPort();
-
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        if (literal != null) {
-            connectSocket(peer, new InetSocketAddress(literal, port));
-            return;
-        }
-        // Name resolution blocks.
-        Thread.startVirtualThread(() -> {
-            InetSocketAddress resolved = new InetSocketAddress(host, port);
-            try {
-                loop.execute(() -> connectSocket(peer, resolved));
-            } catch (RejectedExecutionException _) {
-                // The loop shut down meanwhile, so the connection is not needed.
+        addressCache.findAddress(entry.address().getHostString(), address -> {
+            if (address == null) {
+                onDialFailed(peer);
+            } else {
+                connectSocket(
+                        peer, new InetSocketAddress(address, entry.address().getPort()));
             }
         });
     }
 
     private void connectSocket(Peer peer, InetSocketAddress address) {
-        if (address.isUnresolved()) {
-            logWarning("cannot resolve " + address.getHostString() + ", the host of " + peer.getId());
-            onDialFailed(peer);
-            return;
-        }
         int timeoutMillis = peer.isInSite() ? IN_SITE_CONNECT_TIMEOUT_MILLIS : CROSS_SITE_CONNECT_TIMEOUT_MILLIS;
         // The TLS engine is created only once connected, which keeps retries to a dead node cheap.
         ChannelFuture connecting = loop.createBootstrap()

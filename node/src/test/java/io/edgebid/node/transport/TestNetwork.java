@@ -35,6 +35,9 @@ final class TestNetwork implements AutoCloseable {
     static final int TIMEOUT_SECONDS = 20;
 
     final Map<NodeId, PeerEntry> entries = new ConcurrentHashMap<>();
+    /** No test asks the system's resolver. */
+    volatile AddressCache.Resolver resolver = _ -> InetAddress.getLoopbackAddress();
+
     private final Path directory;
     private final List<TestNode> nodes = new ArrayList<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
@@ -114,13 +117,14 @@ final class TestNetwork implements AutoCloseable {
             tls = PeerTls.load(
                     id, directory.resolve("authority"), credentials.resolve("certificate"), credentials.resolve("key"));
             LinkEmulator emulator = emulation == null ? null : new LinkEmulator(id, loop, emulation, sharedClock);
-            transport = new Transport(id, entries, loop, tls, emulator, warnings::add);
+            transport =
+                    new Transport(id, entries, loop, tls, emulator, warnings::add, host -> resolver.resolveHost(host));
+            int port = entries.containsKey(id) ? entries.get(id).address().getPort() : 0;
             Channel listener = transport.bindListener(
-                    entries.containsKey(id)
-                            ? entries.get(id).address()
-                            : new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                     (sender, frame, _) -> deliveries.add(new Delivery(sender, frame, System.nanoTime())));
-            entries.put(id, new PeerEntry((InetSocketAddress) listener.localAddress(), 0));
+            port = ((InetSocketAddress) listener.localAddress()).getPort();
+            entries.putIfAbsent(id, new PeerEntry(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0));
             listener.config().setAutoRead(true);
         }
 
