@@ -229,9 +229,7 @@ public final class SiteController {
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE) {
             components.manager.handleHoldGone(site, status.getAttempt());
         }
-        if (!components.moves.handleSuspension(site, status)) {
-            components.origin.handleStatus(site, status, overtaken);
-        }
+        components.moves.handleStatus(site, status, overtaken);
     }
 
     private void handleLeaseRequest(String host, LeaseRequest request, boolean overtaken) {

@@ -108,7 +108,7 @@ final class HostMonitor {
                 && Majority.isSatisfied(generation.getPreviousWitnessesList(), isOver);
     }
 
-    private long getLinkSilence() {
+    long getLinkSilence() {
         long unansweredSinceNanos = context.getNowNanos() - host.getSilenceNanos(context.getNowNanos());
         return context.getObservedAge(Math.min(heardNanos, unansweredSinceNanos));
     }

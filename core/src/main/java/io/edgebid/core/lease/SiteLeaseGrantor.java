@@ -12,6 +12,7 @@ import io.edgebid.core.proto.WitnessReply;
 import io.edgebid.core.proto.WitnessRequest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -20,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An origin's side of the site leases: one generation per host at a time, granted until it is revoked. */
 public final class SiteLeaseGrantor {
-    /** Told about the two steps of a revocation. */
+    /** Told about a silent host, and the two steps of a revocation. */
     public interface Listener {
+        /** Called at each tick while the host is not {@linkplain SiteLeaseGrantor#isInContact in contact}. */
+        void onHostSilent(String host, long silenceNanos);
+
         /** The host gets no more grants, but may still be running its tasks. */
         void onLeaseRevoked(String host);
 
@@ -45,6 +49,23 @@ public final class SiteLeaseGrantor {
     public boolean isRevoked(String host) {
         Generation generation = context.getLedger().findGrantedGeneration(host);
         return generation != null && generation.getRevoked();
+    }
+
+    /** Returns whether the host, which may be this site, has a lease and messages pass in both directions. */
+    public boolean isInContact(String host) {
+        return context.isLocal(host) || (!isRevoked(host) && !getMonitor(host).isSuspected());
+    }
+
+    /** Lists the sites that may renew the host's lease. */
+    public List<String> listWitnesses(String host) {
+        Generation generation = context.getLedger().findGrantedGeneration(host);
+        return generation == null ? List.of() : listWitnesses(generation);
+    }
+
+    private static List<String> listWitnesses(Generation generation) {
+        return Stream.concat(generation.getWitnessesList().stream(), generation.getPreviousWitnessesList().stream())
+                .distinct()
+                .toList();
     }
 
     /** Makes sure that a generation covers a task about to be placed at the host. */
@@ -120,6 +141,9 @@ public final class SiteLeaseGrantor {
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
             String host = generation.getSite();
             HostMonitor monitor = getMonitor(host);
+            if (generation.getRevoked() || monitor.isSuspected()) {
+                listener.onHostSilent(host, monitor.getLinkSilence());
+            }
             if (generation.getRevoked()) {
                 continueRevocation(generation, listener);
             } else if (!monitor.isSuspected() || !context.getLedger().getTasks().hasTasksAt(host)) {
@@ -165,8 +189,7 @@ public final class SiteLeaseGrantor {
                 .setLease(toLeaseId(generation))
                 .setRevoke(generation.getRevoked())
                 .build();
-        Stream.concat(generation.getWitnessesList().stream(), generation.getPreviousWitnessesList().stream())
-                .distinct()
+        listWitnesses(generation)
                 .forEach(witness ->
                         context.send(witness, SiteMessage.newBuilder().setWitnessRequest(request)));
     }

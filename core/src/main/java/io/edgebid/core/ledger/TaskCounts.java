@@ -4,13 +4,16 @@ import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskRecordOrBuilder;
 import io.edgebid.core.proto.TaskState;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Counts an origin's tasks by what their statuses show, so that a count and a listing always agree. */
 public final class TaskCounts {
     private int pendingCount;
     private int failingCount;
     private int unreachableCount;
-    private int delayedCount;
+    private final Set<String> delayedTaskIds = new LinkedHashSet<>();
 
     /** Returns the state that clients see. The recorded one says only what the origin has decided. */
     public static TaskState getVisibleState(TaskRecordOrBuilder task) {
@@ -38,7 +41,12 @@ public final class TaskCounts {
     }
 
     public int getDelayedCount() {
-        return delayedCount;
+        return delayedTaskIds.size();
+    }
+
+    /** Lists the tasks that are owed a move. */
+    public List<String> listDelayedTaskIds() {
+        return List.copyOf(delayedTaskIds);
     }
 
     /** Adds the task if {@code sign} is 1, and subtracts it if it is -1. */
@@ -50,13 +58,17 @@ public final class TaskCounts {
         failingCount +=
                 task.getFailures().getFailureCount() > 0 && !task.getPlacement().getReady() ? sign : 0;
         unreachableCount += task.getPlacement().getUnreachableSinceUnixMillis() != 0 ? sign : 0;
-        delayedCount += task.hasOwedMove() ? sign : 0;
+        if (task.hasOwedMove() && sign > 0) {
+            delayedTaskIds.add(task.getSpec().getId());
+        } else if (task.hasOwedMove()) {
+            delayedTaskIds.remove(task.getSpec().getId());
+        }
     }
 
     void copyFrom(TaskCounts source) {
         pendingCount = source.pendingCount;
         failingCount = source.failingCount;
         unreachableCount = source.unreachableCount;
-        delayedCount = source.delayedCount;
+        delayedTaskIds.addAll(source.delayedTaskIds);
     }
 }

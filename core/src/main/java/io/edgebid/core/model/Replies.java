@@ -7,6 +7,7 @@ import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.RequestError;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 
 /** Builds the replies that several parts give. */
@@ -20,10 +21,11 @@ public final class Replies {
     }
 
     public static ClientReply createRefusal(
-            String taskId, RefusalReason reason, int roundCount, List<CandidateView> candidates) {
+            TaskSpec spec, RefusalReason reason, int roundCount, List<CandidateView> candidates) {
         return ClientReply.newBuilder()
                 .setAnswer(Answer.newBuilder()
-                        .setTaskId(taskId)
+                        .setTaskId(spec.getId())
+                        .setModel(reason == RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL ? spec.getModel() : "")
                         .setOutcome(Outcome.OUTCOME_REFUSED)
                         .setReason(reason)
                         .setRoundCount(roundCount)

@@ -238,7 +238,11 @@ final class BidderSelector {
         if (previous != null && context.getAge(previous.getChangeNanos()) < ASK_AGAIN_DELAY) {
             return Prospect.LATER;
         }
-        return previous != null || overQuota || report.getShedding() || peers.isSilent(peer)
+        return previous != null
+                        || overQuota
+                        || report.getShedding()
+                        || peers.isSilent(peer)
+                        || peer.lacksModel(negotiation.demand.spec())
                 ? Prospect.UNLIKELY
                 : Prospect.LIKELY;
     }

@@ -3,9 +3,11 @@ package io.edgebid.core.negotiation;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceSite the site that it runs at and must leave; null if it runs nowhere
  * @param targetSite the only site that may take it; null for any
  * @param targetMachine the only machine of {@code targetSite} that may take it; null for any
+ * @param failures null if no execution of the task has failed
  */
 public record Demand(
         TaskSpec spec,
@@ -23,7 +26,8 @@ public record Demand(
         long deadlineNanos,
         MoveCause cause,
         @Nullable String targetSite,
-        @Nullable Integer targetMachine) {
+        @Nullable Integer targetMachine,
+        @Nullable FailureHistory failures) {
     /** Higher priority first, then the tighter latency limit, which has fewer sites to choose from. */
     public static final Comparator<TaskSpec> URGENCY_ORDER =
             Comparator.comparingInt(TaskSpec::getPriority).reversed().thenComparingDouble(TaskSpec::getLatencyLimitMs);
@@ -37,7 +41,21 @@ public record Demand(
                 deadlineNanos,
                 MoveCause.MOVE_CAUSE_SUBMISSION,
                 submission.hasHost() || submission.hasMachine() ? pinnedSite : null,
-                submission.hasMachine() ? submission.getMachine() : null);
+                submission.hasMachine() ? submission.getMachine() : null,
+                null);
+    }
+
+    /** Returns the demand of an existing task. A recall or a return may only go to {@code origin}. */
+    public static Demand ofTask(TaskRecord task, MoveCause cause, String origin, long deadlineNanos) {
+        boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
+        return new Demand(
+                task.getSpec(),
+                task.hasPlacement() ? task.getPlacement().getSite() : null,
+                deadlineNanos,
+                cause,
+                homeward ? origin : null,
+                null,
+                task.hasFailures() ? task.getFailures() : null);
     }
 
     /** Returns whether neither a client nor a promise waits for a move with this cause. */
@@ -61,6 +79,9 @@ public record Demand(
                                 : spec.toBuilder().clearParameters().build())
                 .setRunning(sourceSite != null)
                 .setCause(cause);
+        if (failures != null) {
+            announcement.setFailures(failures);
+        }
         return targetMachine == null ? announcement : announcement.setMachine(targetMachine);
     }
 

@@ -2,6 +2,7 @@ package io.edgebid.core.negotiation;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.model.Replies;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
@@ -9,8 +10,10 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Predicts a submission's answer from this site's ledger and its peers' last reports. It writes and sends nothing. */
 public record DryRun(LeaderContext context, PeerTable peers, CapacityPolicy capacity) {
@@ -31,23 +34,26 @@ public record DryRun(LeaderContext context, PeerTable peers, CapacityPolicy capa
                 .sorted(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()))
                 .map(peer -> Refusals.describeCandidate(negotiation, peer, peers.isSilent(peer)))
                 .toList();
-        Answer.Builder answer = Answer.newBuilder()
-                .setTaskId(submission.getSpec().getId())
-                .addAllCandidates(local)
-                .addAllCandidates(remote)
-                .setOutcome(Outcome.OUTCOME_REFUSED);
-        boolean canForward =
-                context.getLedger().getCapacity().hasUplink(submission.getSpec().getForwardingMbps());
-        if (hasRoom(local) || (hasRoom(remote) && canForward)) {
-            answer.setOutcome(Outcome.OUTCOME_PLACED);
-        } else if (hasRoom(remote)) {
-            answer.setReason(RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK);
-        } else if (context.getSiteId().equals(targetSite)) {
-            answer.setReason(RefusalReason.REFUSAL_REASON_NO_CAPACITY);
-        } else {
-            answer.setReason(Refusals.findExhaustionReason(negotiation, peers, peers::isSilent));
+        TaskSpec spec = submission.getSpec();
+        List<CandidateView> candidates =
+                Stream.concat(local.stream(), remote.stream()).toList();
+        if (hasRoom(local)
+                || (hasRoom(remote) && context.getLedger().getCapacity().hasUplink(spec.getForwardingMbps()))) {
+            return Answer.newBuilder()
+                    .setTaskId(spec.getId())
+                    .setOutcome(Outcome.OUTCOME_PLACED)
+                    .addAllCandidates(candidates)
+                    .build();
         }
-        return answer.build();
+        RefusalReason reason = hasRoom(remote)
+                ? RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK
+                : Refusals.combineReasons(
+                        negotiation.demand,
+                        context.getSiteId().equals(targetSite)
+                                ? null
+                                : Refusals.findExhaustionReason(negotiation, peers, peers::isSilent),
+                        local.isEmpty() ? null : local.getFirst().getReason());
+        return Replies.createRefusal(spec, reason, 0, candidates).getAnswer();
     }
 
     private static boolean hasRoom(List<CandidateView> candidates) {

@@ -187,7 +187,7 @@ public final class Manager {
         long reserveNanos =
                 (long) (HANDOVER_RESERVE * (context.getTimers().getDelay().getTimeoutFactor() - 1));
         if (nowNanos + reserveNanos >= negotiation.demand.deadlineNanos()) {
-            finish(negotiation, Refusals.explain(negotiation, peers, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED));
+            finish(negotiation, Refusals.explain(negotiation, peers, Refusals.findDeadlineReason(negotiation, peers)));
             return;
         }
         Offer best = null;

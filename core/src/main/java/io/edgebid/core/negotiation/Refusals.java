@@ -10,13 +10,39 @@ import io.edgebid.core.proto.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Explains why a negotiation found no site. */
-final class Refusals {
+public final class Refusals {
     /** Every refusal is stored, so it lists only the nearest candidates. */
     private static final int MAX_LISTED_COUNT = 16;
 
     private Refusals() {}
+
+    /**
+     * Returns the reason for all sites together.
+     *
+     * @param otherSites the reason for the other sites; null if the task may only run at its origin
+     * @param origin why the origin declined; null if it was not a candidate
+     */
+    public static RefusalReason combineReasons(
+            Demand demand, @Nullable RefusalReason otherSites, @Nullable DeclineReason origin) {
+        boolean onlyOriginHasModel = otherSites == null || otherSites == RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL;
+        boolean noOtherSite = otherSites == RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT;
+        if (otherSites != null
+                && (origin == null
+                        || origin == DeclineReason.DECLINE_REASON_DISTRICT
+                        || !(onlyOriginHasModel || noOtherSite))) {
+            return otherSites;
+        }
+        if (origin == DeclineReason.DECLINE_REASON_MODEL) {
+            return RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL;
+        }
+        // The limit is to blame only if nothing else confines the task to its full origin.
+        return noOtherSite && demand.sourceSite() == null && demand.spec().getAllowedDistrictsCount() == 0
+                ? RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT
+                : RefusalReason.REFUSAL_REASON_NO_CAPACITY;
+    }
 
     static NegotiationResult.Refused explain(Negotiation negotiation, PeerTable peers, RefusalReason reason) {
         List<CandidateView> views = new ArrayList<>();
@@ -47,13 +73,33 @@ final class Refusals {
                 .toList();
         List<Peer> withinLimit =
                 others.stream().filter(negotiation::isWithinLimit).toList();
-        if (withinLimit.stream().anyMatch(isUnreachable)
+        List<Peer> withModel = withinLimit.stream()
+                .filter(peer -> !lacksModel(negotiation, peer))
+                .toList();
+        if (withModel.stream().anyMatch(isUnreachable)
                 || others.stream().anyMatch(peer -> !peer.getRtt().isMeasured())) {
             return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
         }
-        return withinLimit.isEmpty()
-                ? RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT
+        if (withinLimit.isEmpty()) {
+            return RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_LIMIT;
+        }
+        return withModel.isEmpty()
+                ? RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL
                 : RefusalReason.REFUSAL_REASON_NO_CAPACITY;
+    }
+
+    /** Returns why a negotiation ends at its deadline. More time would not have found a model that no site has. */
+    static RefusalReason findDeadlineReason(Negotiation negotiation, PeerTable peers) {
+        RefusalReason reason = findExhaustionReason(negotiation, peers, _ -> false);
+        return reason == RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL
+                ? reason
+                : RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
+    }
+
+    private static boolean lacksModel(Negotiation negotiation, Peer peer) {
+        Offer offer = negotiation.offers.get(peer);
+        return (offer != null && offer.reason == DeclineReason.DECLINE_REASON_MODEL)
+                || peer.lacksModel(negotiation.demand.spec());
     }
 
     private static DeclineReason findReason(Negotiation negotiation, Peer peer, boolean silent) {
@@ -70,6 +116,9 @@ final class Refusals {
         if (!negotiation.isWithinLimit(peer)) {
             return DeclineReason.DECLINE_REASON_LATENCY;
         }
+        if (lacksModel(negotiation, peer)) {
+            return DeclineReason.DECLINE_REASON_MODEL;
+        }
         LoadEstimate load = peer.getLoad();
         if (!load.fitsReported(negotiation.resources)) {
             return load.findShortage(negotiation.resources);
@@ -78,7 +127,7 @@ final class Refusals {
         if (quota != null) {
             return quota;
         }
-        return load.getReport().getShedding()
+        return load.getReport().getShedding() && negotiation.isRunning()
                 ? DeclineReason.DECLINE_REASON_SHEDDING
                 : DeclineReason.DECLINE_REASON_NOT_ASKED;
     }

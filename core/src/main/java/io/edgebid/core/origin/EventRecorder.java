@@ -2,17 +2,20 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventKind;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +24,6 @@ import java.util.Set;
 
 /** Derives the events of an origin's tasks from its decisions and from the changes to their records. */
 public final class EventRecorder {
-    private static final Set<MoveCause> REQUESTED_CAUSES =
-            EnumSet.of(MoveCause.MOVE_CAUSE_SUBMISSION, MoveCause.MOVE_CAUSE_OFFLOAD, MoveCause.MOVE_CAUSE_RECALL);
-
     private final LeaderContext context;
     private final EventWriter writer;
     /** When the move began, for each task that is placed and has not started. */
@@ -44,10 +44,10 @@ public final class EventRecorder {
         moveStartNanosByTaskId.put(move.task().getSpec().getId(), move.startNanos());
     }
 
-    /** A background move is retried until it succeeds, so only its first refusal is recorded. */
+    /** A move that no client is waiting for is retried until it succeeds, so only its first refusal is recorded. */
     void recordRefusal(MoveDecision move, RefusalReason reason, List<CandidateView> candidates) {
         String taskId = move.task().getSpec().getId();
-        if (REQUESTED_CAUSES.contains(move.cause())
+        if (move.requested()
                 || (!TaskTable.hasEnded(move.task())
                         && refusedCausesByTaskId
                                 .computeIfAbsent(taskId, _ -> EnumSet.noneOf(MoveCause.class))
@@ -69,6 +69,7 @@ public final class EventRecorder {
                 new MoveDecision(
                         task.toBuilder().setPlacement(task.getSource()).build(),
                         task.getPlacement().getCause(),
+                        /* requested= */ true,
                         startNanos,
                         null),
                 RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED,
@@ -80,40 +81,109 @@ public final class EventRecorder {
         recordChange(EventKind.EVENT_KIND_RESUMED, task, describeLocation(placement));
     }
 
-    /** Records what a new version of a task's record shows by itself: a start, the loss of its site, or its end. */
+    long getUnixMillis() {
+        return writer.getUnixMillis();
+    }
+
+    /** Records each difference between two versions of a task's record that its status shows. */
     void recordUpdate(TaskRecord previous, TaskRecord task) {
+        recordHistoryUpdate(previous, task);
         if (task.hasPlacement() && task.getEpoch() == previous.getEpoch()) {
             recordExecutionUpdate(previous.getPlacement(), task);
+            if (!TaskTable.hasEnded(task)) {
+                recordLossOfReadiness(previous.getPlacement(), task);
+            }
         }
-        EventKind kind = switch (task.getState()) {
+        TaskState state = getEventState(task);
+        EventKind kind = switch (state) {
             case TASK_STATE_PENDING -> EventKind.EVENT_KIND_PENDING;
             case TASK_STATE_COMPLETED -> EventKind.EVENT_KIND_COMPLETED;
+            case TASK_STATE_CANCELLING -> EventKind.EVENT_KIND_CANCELLING;
             case TASK_STATE_CANCELLED -> EventKind.EVENT_KIND_CANCELLED;
-            case TASK_STATE_RUNNING, TASK_STATE_CANCELLING, UNRECOGNIZED -> null;
+            case TASK_STATE_RUNNING, UNRECOGNIZED -> null;
         };
-        if (kind != null && task.getState() != previous.getState()) {
+        if (kind != null && state != getEventState(previous)) {
             recordChange(kind, task, EventDetails.newBuilder());
+        }
+    }
+
+    /** A task that has a site is pending only between two events of its placement or execution. */
+    private static TaskState getEventState(TaskRecord task) {
+        return TaskTable.hasEnded(task) ? TaskCounts.getVisibleState(task) : task.getState();
+    }
+
+    private void recordHistoryUpdate(TaskRecord previous, TaskRecord task) {
+        FailureHistory failures = task.getFailures();
+        if (failures.getFencingToken() > previous.getFailures().getFencingToken()) {
+            appendEvent(
+                    EventKind.EVENT_KIND_FAILED,
+                    task,
+                    EventDetails.newBuilder()
+                            .setSite(failures.getSite())
+                            .setMachine(failures.getMachine())
+                            .setFencingToken(failures.getFencingToken())
+                            .setFailureCount(failures.getFailureCount())
+                            .setDetail(failures.getLastFailure()));
+        }
+        if (!task.getCheckpointError().isEmpty()
+                && previous.getCheckpointError().isEmpty()) {
+            appendEvent(
+                    EventKind.EVENT_KIND_CHECKPOINT_DROPPED,
+                    task,
+                    describeExecution(task.getPlacement()).setDetail(task.getCheckpointError()));
         }
     }
 
     private void recordExecutionUpdate(Placement previous, TaskRecord task) {
         Placement placement = task.getPlacement();
+        boolean ended = TaskTable.hasEnded(task);
+        if (!ended && previous.getUnreachableSinceUnixMillis() != 0 && placement.getUnreachableSinceUnixMillis() == 0) {
+            appendEvent(EventKind.EVENT_KIND_HOST_REACHABLE, task, describeLocation(placement));
+        }
         boolean started = placement.getFencingToken() > previous.getFencingToken();
-        if (!started && placement.getEndpoint().equals(previous.getEndpoint())) {
-            return;
+        if (started) {
+            // A start that only the report of the completion reveals would have an earlier execution's endpoint.
+            EventDetails.Builder details =
+                    describeExecution(placement).setEndpoint(ended ? "" : placement.getEndpoint());
+            Long startNanos = moveStartNanosByTaskId.get(task.getSpec().getId());
+            if (startNanos != null) {
+                details.setWaitMicros(Timing.toMicros(context.getAge(startNanos)));
+            }
+            recordChange(EventKind.EVENT_KIND_STARTED, task, details);
         }
-        EventDetails.Builder details = describeLocation(placement).setFencingToken(placement.getFencingToken());
-        // A start that only the report of the completion reveals would have an earlier execution's endpoint.
-        if (!TaskTable.hasEnded(task)) {
-            details.setEndpoint(placement.getEndpoint());
+        if (!ended
+                && placement.getReady()
+                && (started || !previous.getReady() || !placement.getEndpoint().equals(previous.getEndpoint()))) {
+            appendEvent(
+                    EventKind.EVENT_KIND_READY,
+                    task,
+                    describeExecution(placement).setEndpoint(placement.getEndpoint()));
         }
-        Long startNanos = moveStartNanosByTaskId.get(task.getSpec().getId());
-        if (startNanos != null) {
-            details.setWaitMicros(Timing.toMicros(context.getAge(startNanos)));
-        }
-        recordChange(started ? EventKind.EVENT_KIND_STARTED : EventKind.EVENT_KIND_READY, task, details);
     }
 
+    private void recordLossOfReadiness(Placement previous, TaskRecord task) {
+        Placement placement = task.getPlacement();
+        boolean sameExecution = previous.getConfirmed() && placement.getFencingToken() == previous.getFencingToken();
+        // The failure's own event has said so already.
+        boolean failed = task.getFailures().getFencingToken() >= placement.getFencingToken();
+        if (previous.getUnreachableSinceUnixMillis() == 0 && placement.getUnreachableSinceUnixMillis() != 0) {
+            appendEvent(EventKind.EVENT_KIND_HOST_UNREACHABLE, task, describeLocation(placement));
+        } else if (sameExecution
+                && !failed
+                && ((previous.getReady() && !placement.getReady())
+                        || (!previous.getAwaitingExecution() && placement.getAwaitingExecution()))) {
+            appendEvent(
+                    EventKind.EVENT_KIND_NOT_READY,
+                    task,
+                    describeExecution(placement).setDetail(placement.getNotReadyReason()));
+        }
+    }
+
+    private void appendEvent(EventKind kind, TaskRecord task, EventDetails.Builder details) {
+        writer.appendEvent(kind, task.getSpec().getId(), details);
+    }
+
+    /** Records an event after which the task's earlier move and refusals no longer matter. */
     private void recordChange(EventKind kind, TaskRecord task, EventDetails.Builder details) {
         String taskId = task.getSpec().getId();
         moveStartNanosByTaskId.remove(taskId);
@@ -133,6 +203,10 @@ public final class EventRecorder {
                 ? trace
                 : trace.setRoundCount(result.roundCount())
                         .addAllOffers(result.trace().listOffers(move.startNanos()));
+    }
+
+    private static EventDetails.Builder describeExecution(Placement placement) {
+        return describeLocation(placement).setFencingToken(placement.getFencingToken());
     }
 
     private static EventDetails.Builder describeLocation(Placement placement) {

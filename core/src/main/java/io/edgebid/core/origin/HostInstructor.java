@@ -8,6 +8,7 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Confirm;
+import io.edgebid.core.proto.RelayedRelease;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
@@ -50,6 +51,7 @@ final class HostInstructor {
                             .setRelease(Release.newBuilder()
                                     .setAttempt(Placements.toAttempt(taskId, task.getPlacement()))
                                     .setAcknowledgementRequired(true)));
+            relayRelease(task);
         } else if (leases.isRevoked(host)) {
             // A host that comes back can hand its tasks over without the wait, or the witnesses.
             context.send(host, Placements.createSuspend(task));
@@ -70,10 +72,28 @@ final class HostInstructor {
                 .setEpoch(task.getEpoch())
                 .setParameters(task.getSpec().getParameters())
                 .setCheckpoint(task.getCheckpoint());
+        if (task.hasFailures()) {
+            confirm.setFailures(task.getFailures());
+        }
         if (!context.isLocal(host)) {
             confirm.setLease(requireNonNull(leases.createGrant(host), "a placed task has no site lease"));
         }
         context.send(host, SiteMessage.newBuilder().setConfirm(confirm));
+    }
+
+    /** The witnesses keep a task running while the link to its host is down, so they must also be able to stop it. */
+    private void relayRelease(TaskRecord task) {
+        String host = task.getPlacement().getSite();
+        if (context.isLocal(host) || !peers.isSilent(peers.getPeer(host))) {
+            return;
+        }
+        RelayedRelease.Builder release = RelayedRelease.newBuilder()
+                .setOrigin(context.getSiteId())
+                .setHost(host)
+                .setAttempt(Placements.toAttempt(task.getSpec().getId(), task.getPlacement()));
+        leases.listWitnesses(host)
+                .forEach(witness ->
+                        context.send(witness, SiteMessage.newBuilder().setRelayedRelease(release)));
     }
 
     private void resend(String taskId) {

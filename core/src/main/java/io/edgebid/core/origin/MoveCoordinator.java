@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
@@ -11,6 +12,7 @@ import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.Manager;
 import io.edgebid.core.negotiation.NegotiationResult;
+import io.edgebid.core.negotiation.Refusals;
 import io.edgebid.core.origin.ConcurrencyLimiter.Decision;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
@@ -95,18 +97,23 @@ public final class MoveCoordinator {
     /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
     public void moveOnRequest(TaskRecord task, MoveCause cause, OpenRequest request, long firstSentNanos) {
         Move unrequested = movesByTaskId.get(task.getSpec().getId());
-        if (unrequested != null && unrequested.winner == null && Demand.isBackground(unrequested.demand.cause())) {
+        if (unrequested != null
+                && unrequested.request == null
+                && unrequested.winner == null
+                && (Demand.isBackground(unrequested.demand.cause()) || (task.hasOwedMove() && task.hasPlacement()))) {
             refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
         Move move = new Move(createDemand(task, cause, firstSentNanos), request);
         if (TaskTable.hasEnded(task)) {
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_ENDED, List.of());
+        } else if (isHostUnreachable(task)) {
+            refuse(move, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE, List.of());
         } else if (!isMovable(task)) {
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
             start(move);
-        } else if (origin.describe(task).getState() == TaskState.TASK_STATE_RUNNING) {
-            requests.answer(request, Placements.createPlacedReply(task, true));
+        } else if (TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING) {
+            origin.answerInPlace(task, request);
         } else {
             // It is at home between two executions, so its recorded fencing token is stale.
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
@@ -123,8 +130,16 @@ public final class MoveCoordinator {
         }
     }
 
-    /** Returns whether the status completed a move. If not, it is for {@link Origin#handleStatus}. */
-    public boolean handleSuspension(String site, PlacementStatus status) {
+    /** Completes the move that is waiting for this status, or else passes it to the origin. */
+    public void handleStatus(String site, PlacementStatus status, boolean overtaken) {
+        origin.recordHistory(site, status, overtaken);
+        if (!handleSuspension(site, status)) {
+            origin.handleStatus(site, status, overtaken);
+        }
+    }
+
+    /** Returns whether the status completed a move. */
+    private boolean handleSuspension(String site, PlacementStatus status) {
         Move move = movesByTaskId.get(status.getAttempt().getTaskId());
         if (move == null || move.winner == null || status.getPhase() != PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             return false;
@@ -140,7 +155,10 @@ public final class MoveCoordinator {
     }
 
     public boolean isMovable(TaskRecord task) {
-        return origin.isSettled(task) && !isMoving(task.getSpec().getId()) && !isOnSilentMachine(task);
+        return origin.isSettled(task)
+                && !isMoving(task.getSpec().getId())
+                && !isOnSilentMachine(task)
+                && !isHostUnreachable(task);
     }
 
     public int getMoveCount() {
@@ -190,21 +208,17 @@ public final class MoveCoordinator {
 
     public void refuseUnplaced(Move move) {
         if (move.result instanceof NegotiationResult.Refused refused) {
-            refuse(move, refused.reason(), refused.candidates());
+            refuse(
+                    move,
+                    Refusals.combineReasons(move.demand, refused.reason(), move.localDecline),
+                    refused.candidates());
         } else {
             refuse(move, RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK, List.of());
         }
     }
 
     private Demand createDemand(TaskRecord task, MoveCause cause, long startNanos) {
-        boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
-        return new Demand(
-                task.getSpec(),
-                task.hasPlacement() ? task.getPlacement().getSite() : null,
-                startNanos + Timing.DECISION_DEADLINE,
-                cause,
-                homeward ? context.getSiteId() : null,
-                null);
+        return Demand.ofTask(task, cause, context.getSiteId(), startNanos + Timing.DECISION_DEADLINE);
     }
 
     private void start(Move move) {
@@ -240,7 +254,7 @@ public final class MoveCoordinator {
         String siteId = context.getSiteId();
         if (siteId.equals(move.demand.targetSite())) {
             if (!placeLocally(move)) {
-                refuse(move, RefusalReason.REFUSAL_REASON_NO_CAPACITY, List.of());
+                refuse(move, Refusals.combineReasons(move.demand, null, move.localDecline), List.of());
             }
         } else if (move.demand.targetSite() != null || siteId.equals(move.demand.sourceSite()) || !placeLocally(move)) {
             negotiate(move, admitted);
@@ -316,7 +330,9 @@ public final class MoveCoordinator {
     private void place(Move move, TaskRecord.Builder task, Placement winner) {
         close(move);
         if (move.request != null) {
-            task.setRequest(move.request.toBuilder().setRoundCount(move.getRoundCount()));
+            task.setRequest(move.request.toBuilder()
+                    .setRoundCount(move.getRoundCount())
+                    .setSourceSite(task.getPlacement().getSite()));
         }
         events.recordPlacement(describeDecision(move), winner);
         origin.place(task, winner.toBuilder().setCause(move.demand.cause()).build());
@@ -336,14 +352,13 @@ public final class MoveCoordinator {
             releaseHold(move, move.winner);
         }
         if (move.request != null) {
-            requests.answer(
-                    move.request, Replies.createRefusal(move.spec.getId(), reason, move.getRoundCount(), candidates));
+            requests.answer(move.request, Replies.createRefusal(move.spec, reason, move.getRoundCount(), candidates));
         }
         move.onRefused.accept(reason);
     }
 
     private MoveDecision describeDecision(Move move) {
-        return new MoveDecision(getTask(move), move.demand.cause(), move.startNanos, move.result);
+        return new MoveDecision(getTask(move), move.demand.cause(), move.request != null, move.startNanos, move.result);
     }
 
     private void close(Move move) {
@@ -353,6 +368,10 @@ public final class MoveCoordinator {
 
     private void releaseHold(Move move, Placement winner) {
         context.send(winner.getSite(), Placements.createRelease(Placements.toAttempt(move.spec.getId(), winner)));
+    }
+
+    private static boolean isHostUnreachable(TaskRecord task) {
+        return task.getPlacement().getUnreachableSinceUnixMillis() != 0;
     }
 
     /** Such a task cannot be suspended until the worker's lease is over, which is after any request's deadline. */

@@ -10,12 +10,12 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import java.util.HashMap;
@@ -72,6 +72,23 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         tasks.listPlacedAt(host).forEach(hosts::instructHost);
     }
 
+    /** Stores the failures and the checkpoint error in a status, before the status has any other effect. */
+    void recordHistory(String site, PlacementStatus status, boolean overtaken) {
+        if (!status.hasFailures() && !status.hasCheckpointError()) {
+            return;
+        }
+        TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
+        if (task != null
+                && !TaskTable.hasEnded(task)
+                && Placements.matches(task.getPlacement(), site, status.getAttempt())) {
+            TaskRecord merged = ReportedStatus.mergeHistory(task, status, overtaken);
+            if (!merged.equals(task)) {
+                save(merged.toBuilder());
+            }
+        }
+    }
+
+    /** {@code overtaken} means that a status that the host sent later may already have arrived. */
     public void handleStatus(String site, PlacementStatus status, boolean overtaken) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
         if (task == null || !Placements.matches(task.getPlacement(), site, status.getAttempt())) {
@@ -102,7 +119,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
                 if (current) {
                     leases.recordStatus(site);
-                    recordProgress(task, status);
+                    recordProgress(task, status, overtaken);
                 }
             }
             case UNRECOGNIZED -> {}
@@ -126,7 +143,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (!TaskTable.hasEnded(task)) {
             progressByTaskId.remove(task.getSpec().getId());
             TaskRecord.Builder ended = answerPlaced(task.toBuilder(), state == TaskState.TASK_STATE_COMPLETED);
-            hosts.instructHost(save(releaseSource(ended).setState(state).clearCheckpoint()));
+            hosts.instructHost(
+                    save(releaseSource(ended).setState(state).clearCheckpoint().clearOwedMove()));
         }
     }
 
@@ -156,25 +174,20 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     public TaskView describe(TaskRecord task) {
-        Placement placement = task.getPlacement();
-        PlacementStatus progress = progressByTaskId.get(task.getSpec().getId());
-        // Parameters may hold a camera's password.
-        TaskSpec spec = task.getSpec().getParameters().isEmpty()
-                ? task.getSpec()
-                : task.getSpec().toBuilder().clearParameters().build();
-        boolean running = hosts.isSettled(task)
-                && (progress == null || progress.getPhase() != PlacementPhase.PLACEMENT_PHASE_CONFIRMED);
-        return TaskView.newBuilder()
-                .setSpec(spec)
-                .setState(running || TaskTable.hasEnded(task) ? task.getState() : TaskState.TASK_STATE_PENDING)
-                .setSite(placement.getSite())
-                .setMachine(placement.getMachine())
-                .setFencingToken(placement.getFencingToken())
-                .setEndpoint(running ? placement.getEndpoint() : "")
-                .setFailureCount(progress == null ? 0 : progress.getFailures().getFailureCount())
-                .setLastFailure(progress == null ? "" : progress.getFailures().getLastFailure())
-                .setReady(running && progress != null && progress.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY)
-                .build();
+        return TaskViews.describeTask(task);
+    }
+
+    @Override
+    public void onHostSilent(String host, long silenceNanos) {
+        long sinceUnixMillis = events.getUnixMillis() - (long) Timing.toMillis(silenceNanos);
+        for (TaskRecord task : tasks.listPlacedAt(host)) {
+            Placement placement =
+                    ReportedStatus.markUnreachable(task.getPlacement(), sinceUnixMillis, leases.isRevoked(host));
+            if (!placement.equals(task.getPlacement())) {
+                save(task.toBuilder().setPlacement(placement));
+                context.endTransaction();
+            }
+        }
     }
 
     @Override
@@ -213,7 +226,15 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         progressByTaskId.remove(task.getSpec().getId());
         hosts.instructHost(save(withPlacement(task, winner)
                 .setState(TaskState.TASK_STATE_RUNNING)
-                .setEpoch(task.getEpoch() + 1)));
+                .setEpoch(Math.max(task.getEpoch(), tasks.getMinimumEpoch()) + 1)));
+    }
+
+    /** Answers a request to move a task to the site where it already runs, which replaces a move that is still owed. */
+    void answerInPlace(TaskRecord task, OpenRequest request) {
+        requests.answer(request, Placements.createPlacedReply(task, true));
+        if (task.hasOwedMove()) {
+            save(task.toBuilder().clearOwedMove());
+        }
     }
 
     private static TaskRecord.Builder withPlacement(TaskRecord.Builder task, Placement placement) {
@@ -227,32 +248,34 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         events.recordResumption(task.build(), suspended);
         place(
                 task.clearPlacement(),
-                suspended.toBuilder().setConfirmed(false).clearEndpoint().build());
+                suspended.toBuilder()
+                        .setConfirmed(false)
+                        .clearEndpoint()
+                        .clearReady()
+                        .clearNotReadyReason()
+                        .build());
     }
 
-    private void recordProgress(TaskRecord task, PlacementStatus status) {
-        Placement placement = task.getPlacement();
-        boolean started = status.getFencingToken() > placement.getFencingToken();
+    private void recordProgress(TaskRecord task, PlacementStatus status, boolean overtaken) {
+        String host = task.getPlacement().getSite();
         progressByTaskId.put(task.getSpec().getId(), status);
-        // An execution can replace its endpoint once, when it becomes ready.
-        boolean endpointChanged = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY
-                && status.getFencingToken() == placement.getFencingToken()
-                && !status.getEndpoint().equals(placement.getEndpoint());
+        Placement placement = ReportedStatus.mergeStart(task.getPlacement(), status);
+        if (!overtaken && leases.isInContact(host)) {
+            placement = ReportedStatus.mergeReadiness(placement, status);
+        }
         boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
-        if (!started && !endpointChanged && !stateChanged && placement.getConfirmed()) {
+        if (!stateChanged && placement.equals(task.getPlacement())) {
             return;
         }
-        TaskRecord.Builder changed = releaseSource(task.toBuilder());
-        changed.getPlacementBuilder().setConfirmed(true).setMachine(status.getMachine());
+        TaskRecord.Builder changed = releaseSource(task.toBuilder()).setPlacement(placement);
         if (stateChanged) {
             changed.setCheckpoint(status.getCheckpoint());
         }
-        if (started || endpointChanged) {
-            changed.getPlacementBuilder().setEndpoint(status.getEndpoint());
-        }
-        if (started) {
-            changed.getPlacementBuilder().setFencingToken(status.getFencingToken());
+        if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
             answerPlaced(changed, true);
+            if (changed.hasOwedMove() && Placements.completesMove(changed.getOwedMove(), host, context.getSiteId())) {
+                changed.clearOwedMove();
+            }
         }
         save(changed);
     }
@@ -289,7 +312,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         requests.answer(
                 request,
                 Replies.createRefusal(
-                        taskId, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, request.getRoundCount(), List.of()));
+                        task.getSpec(),
+                        RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED,
+                        request.getRoundCount(),
+                        List.of()));
     }
 
     private void takeBack(TaskRecord task, PlacementStatus status) {
@@ -298,7 +324,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         context.send(task.getPlacement().getSite(), Placements.createRelease(status.getAttempt()));
     }
 
-    /** Drops a placement that can no longer run. The task resumes at its source if it has one, or becomes pending. */
+    /**
+     * Drops a placement that can no longer run. The task resumes at its source if it has one, or becomes pending.
+     * A move that it is owed stays in its record, and is negotiated again from there.
+     */
     private void abandonPlacement(TaskRecord.Builder task) {
         PlacementStatus progress = progressByTaskId.remove(task.getSpec().getId());
         if (progress != null
@@ -325,9 +354,18 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         return task.clearSource();
     }
 
+    /** Answers the open request, if there is one. From an answer before the start, the origin owes the move. */
     private TaskRecord.Builder answerPlaced(TaskRecord.Builder task, boolean started) {
-        if (task.hasRequest()) {
-            requests.answer(task.getRequest(), Placements.createPlacedReply(task, started));
+        if (!task.hasRequest()) {
+            return task;
+        }
+        requests.answer(task.getRequest(), Placements.createPlacedReply(task, started));
+        if (started) {
+            task.clearOwedMove();
+        } else {
+            task.setOwedMove(OwedMove.newBuilder()
+                    .setCause(task.getPlacement().getCause())
+                    .setSourceSite(task.getRequest().getSourceSite()));
         }
         return task.clearRequest();
     }

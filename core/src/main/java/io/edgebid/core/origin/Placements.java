@@ -1,10 +1,11 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
@@ -30,6 +31,13 @@ public final class Placements {
                 && placement.getHoldId() == attempt.getHoldId();
     }
 
+    /** Returns whether a start at {@code site} completes the move. */
+    public static boolean completesMove(OwedMove move, String site, String origin) {
+        return move.getCause() == MoveCause.MOVE_CAUSE_RECALL
+                ? site.equals(origin)
+                : !site.equals(move.getSourceSite());
+    }
+
     static SiteMessage.Builder createSuspend(TaskRecord task) {
         return SiteMessage.newBuilder()
                 .setSuspend(Suspend.newBuilder()
@@ -51,7 +59,7 @@ public final class Placements {
                         .setStarted(started)
                         .setSite(placement.getSite())
                         .setMachine(placement.getMachine())
-                        .setFencingToken(Math.max(placement.getFencingToken(), FencingToken.of(task.getEpoch(), 1)))
+                        .setFencingToken(started ? placement.getFencingToken() : 0)
                         .setEndpoint(started ? placement.getEndpoint() : "")
                         .setRttMs(placement.getRttMs())
                         .setRoundCount(task.getRequest().getRoundCount()))

@@ -1,5 +1,7 @@
 package io.edgebid.core.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
@@ -13,15 +15,19 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the moves that an origin owes: of pending tasks, of tasks on a degraded link, and those that a host asks for. */
+/**
+ * Starts the moves that an origin owes: of pending tasks, of tasks on a degraded link, those that it acknowledged before a
+ * fault, and those that a host asks for.
+ */
 public final class MovePlanner {
     /** Leaves the rest of the coordinator's limit to requests that a client is waiting for. */
     private static final int MAX_MOVE_COUNT = 512;
@@ -34,16 +40,20 @@ public final class MovePlanner {
     /** The estimate itself takes about 4 s to accept that a link has become slower. */
     private static final long DEGRADED_LINK_DELAY = Timing.fromMillis(1000);
 
+    private record DueMove(TaskRecord task, MoveCause cause) {}
+
     private final LeaderContext context;
     private final PeerTable peers;
     private final MoveCoordinator moves;
     private final TaskTable tasks;
+    private final ClaimSender claims;
     private Map<String, Long> dueNanosByTaskId = Map.of();
 
     public MovePlanner(LeaderContext context, PeerTable peers, MoveCoordinator moves) {
         this.context = context;
         this.peers = peers;
         this.moves = moves;
+        this.claims = new ClaimSender(context, peers);
         this.tasks = context.getLedger().getTasks();
     }
 
@@ -71,25 +81,15 @@ public final class MovePlanner {
     /** Starts the moves that are due, and runs {@code afterEach} after each. */
     public void tick(Runnable afterEach) {
         Map<String, Long> nextDueNanos = new HashMap<>();
-        List<TaskRecord> misplaced = new ArrayList<>(tasks.listPending());
-        for (String host : tasks.listHosts()) {
-            if (!context.isLocal(host)) {
-                misplaced.addAll(tasks.listWithLimitUnder(
-                        host, peers.getPeer(host).getRtt().getMedianMillis()));
-            }
-        }
-        misplaced.sort(Comparator.comparing(TaskRecord::getSpec, Demand.URGENCY_ORDER));
-        for (TaskRecord task : misplaced) {
+        for (DueMove move : listDueMoves()) {
+            TaskRecord task = move.task();
             String taskId = task.getSpec().getId();
             long nowNanos = context.getNowNanos();
-            long dueNanos =
-                    dueNanosByTaskId.getOrDefault(taskId, nowNanos + (task.hasPlacement() ? DEGRADED_LINK_DELAY : 0));
+            long dueNanos = dueNanosByTaskId.getOrDefault(
+                    taskId, nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
             boolean movable = task.hasPlacement() ? moves.isMovable(task) : !moves.isMoving(taskId);
             if (dueNanos <= nowNanos && movable && moves.getMoveCount() < MAX_MOVE_COUNT) {
-                moves.relocate(
-                        task,
-                        task.hasPlacement() ? MoveCause.MOVE_CAUSE_LATENCY : MoveCause.MOVE_CAUSE_RECOVERY,
-                        _ -> {});
+                moves.relocate(task, move.cause(), reason -> claims.recordRefusal(task, reason));
                 afterEach.run();
                 // Aligned, so that waiting tasks compete for new room in priority order.
                 dueNanos = (nowNanos / RETRY_INTERVAL + 1) * RETRY_INTERVAL;
@@ -97,6 +97,32 @@ public final class MovePlanner {
             nextDueNanos.put(taskId, dueNanos);
         }
         dueNanosByTaskId = nextDueNanos;
+        claims.tick();
+    }
+
+    /** Lists each task once: those that run nowhere first, then by urgency. */
+    private List<DueMove> listDueMoves() {
+        Map<String, DueMove> movesByTaskId = new LinkedHashMap<>();
+        BiConsumer<TaskRecord, MoveCause> addMove =
+                (task, cause) -> movesByTaskId.putIfAbsent(task.getSpec().getId(), new DueMove(task, cause));
+        tasks.listPending().forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_RECOVERY));
+        for (String host : tasks.listHosts()) {
+            if (!context.isLocal(host)) {
+                tasks.listWithLimitUnder(host, peers.getPeer(host).getRtt().getMedianMillis())
+                        .forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_LATENCY));
+            }
+        }
+        for (String taskId : tasks.getCounts().listDelayedTaskIds()) {
+            TaskRecord task = requireNonNull(tasks.findById(taskId));
+            if (!Placements.completesMove(
+                    task.getOwedMove(), task.getPlacement().getSite(), context.getSiteId())) {
+                addMove.accept(task, task.getOwedMove().getCause());
+            }
+        }
+        return movesByTaskId.values().stream()
+                .sorted(Comparator.comparing((DueMove move) -> move.task().hasPlacement())
+                        .thenComparing(move -> move.task().getSpec(), Demand.URGENCY_ORDER))
+                .toList();
     }
 
     /** Returns why a policy may not move this origin's task now, or null if it may. */
@@ -106,7 +132,9 @@ public final class MovePlanner {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         long cooldownNanos = Timing.addDrift(context.getSite().policy().computeCooldownNanos());
-        if (cause != MoveCause.MOVE_CAUSE_DRAIN && context.getAge(tasks.getMoveNanos(task)) < cooldownNanos) {
+        if (cause != MoveCause.MOVE_CAUSE_DRAIN
+                && cause != MoveCause.MOVE_CAUSE_FAILURE
+                && context.getAge(tasks.getMoveNanos(task)) < cooldownNanos) {
             return RefusalReason.REFUSAL_REASON_COOLDOWN;
         }
         return moves.getMoveCount() < (Demand.isBackground(cause) ? MAX_BACKGROUND_MOVE_COUNT : MAX_MOVE_COUNT)

@@ -9,10 +9,8 @@ import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.SheddingState;
 import io.edgebid.core.origin.MoveCoordinator;
-import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import java.util.List;
 
@@ -67,7 +65,7 @@ public final class ReturnPlanner {
                 .toList();
         Resources remainingRoom = room;
         for (TaskRecord task : candidates) {
-            if (allowance >= 1 && canReturn(task, remainingRoom) && isAdmissible(task.getSpec())) {
+            if (allowance >= 1 && canReturn(task, remainingRoom) && isAdmissible(task)) {
                 moves.relocate(task, MoveCause.MOVE_CAUSE_RETURN, _ -> {});
                 afterEach.run();
                 remainingRoom = remainingRoom.minus(Resources.computeNetOfForwarding(task.getSpec()));
@@ -81,10 +79,11 @@ public final class ReturnPlanner {
                 && planner.findObstacle(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 
-    private boolean isAdmissible(TaskSpec spec) {
+    private boolean isAdmissible(TaskRecord task) {
         return capacity.admit(
                         context.getSiteId(),
-                        Announcement.newBuilder().setSpec(spec).setCause(MoveCause.MOVE_CAUSE_RETURN))
+                        Demand.ofTask(task, MoveCause.MOVE_CAUSE_RETURN, context.getSiteId(), context.getNowNanos())
+                                .createAnnouncement())
                 instanceof Admission.Admitted;
     }
 }

@@ -11,6 +11,8 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.Event;
+import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
@@ -140,5 +142,25 @@ abstract class AbstractProtocolTest {
         nodes.forEach(SimulatedNode::cutPower);
         nodes.forEach(node -> node.restart(DiskState.INTACT));
         city.runUntil(() -> nodes.stream().allMatch(node -> node.getStatus().ready()), 30_000);
+    }
+
+    List<EventKind> listEventKinds(String taskId) {
+        return sendRequest(ORIGIN, ClientRequest.newBuilder().setGetHistoryTaskId(taskId))
+                .getEvents()
+                .getEventsList()
+                .stream()
+                .map(Event::getKind)
+                .toList();
+    }
+
+    void awaitReady(String taskId) {
+        for (int attemptCount = 0;
+                attemptCount < 100 && !city.getTask(ORIGIN, taskId).getReady();
+                attemptCount++) {
+            city.advanceMillis(200);
+        }
+        assertThat(city.getTask(ORIGIN, taskId).getReady())
+                .as("%s is ready", taskId)
+                .isTrue();
     }
 }

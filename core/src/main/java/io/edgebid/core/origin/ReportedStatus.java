@@ -1,0 +1,90 @@
+package io.edgebid.core.origin;
+
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.TaskRecord;
+
+/** Copies what a host reports about a task into the origin's record. Each method returns the same record if nothing is new. */
+final class ReportedStatus {
+    private ReportedStatus() {}
+
+    /** Takes the failures and the checkpoint error, which stay with the task when it moves. */
+    static TaskRecord mergeHistory(TaskRecord task, PlacementStatus status, boolean overtaken) {
+        TaskRecord merged = task;
+        long reportedToken = status.getFailures().getFencingToken();
+        long storedToken = task.getFailures().getFencingToken();
+        if (status.hasFailures()
+                && (reportedToken > storedToken
+                        || (reportedToken == storedToken
+                                && !overtaken
+                                && !status.getFailures().equals(task.getFailures())))) {
+            merged = merged.toBuilder().setFailures(status.getFailures()).build();
+        }
+        if (status.hasCheckpointError()
+                && !overtaken
+                && !status.getCheckpointError().equals(task.getCheckpointError())) {
+            merged = merged.toBuilder()
+                    .setCheckpointError(status.getCheckpointError())
+                    .build();
+        }
+        return merged;
+    }
+
+    /** Takes the facts that a later status cannot undo: the confirm, and the start of an execution. */
+    static Placement mergeStart(Placement placement, PlacementStatus status) {
+        boolean started = status.getFencingToken() > placement.getFencingToken();
+        // An execution can replace its endpoint when it becomes ready.
+        boolean endpointChanged = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY
+                && status.getFencingToken() == placement.getFencingToken()
+                && !status.getEndpoint().equals(placement.getEndpoint());
+        if (!started && !endpointChanged && placement.getConfirmed()) {
+            return placement;
+        }
+        Placement.Builder changed = placement.toBuilder().setConfirmed(true).setMachine(status.getMachine());
+        if (!started && !endpointChanged) {
+            return changed.setAwaitingExecution(true).build();
+        }
+        return changed.setFencingToken(status.getFencingToken())
+                .setEndpoint(status.getEndpoint())
+                .setAwaitingExecution(false)
+                .setReady(!started && placement.getReady())
+                .build();
+    }
+
+    /** Takes what the task is doing now, from the newest status of a host that the origin reaches. */
+    static Placement mergeReadiness(Placement placement, PlacementStatus status) {
+        boolean awaitingExecution = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_CONFIRMED;
+        boolean ready = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY;
+        if (status.getProgressUnknown()
+                || (!awaitingExecution && status.getFencingToken() < placement.getFencingToken())
+                || (awaitingExecution == placement.getAwaitingExecution()
+                        && ready == placement.getReady()
+                        && status.getNotReadyReason().equals(placement.getNotReadyReason())
+                        && placement.getUnreachableSinceUnixMillis() == 0)) {
+            return placement;
+        }
+        return placement.toBuilder()
+                .setAwaitingExecution(awaitingExecution)
+                .setReady(ready)
+                .setNotReadyReason(status.getNotReadyReason())
+                .clearUnreachableSinceUnixMillis()
+                .build();
+    }
+
+    /** Notes that the host is silent. Once its lease is revoked, the task is certain to need another execution. */
+    static Placement markUnreachable(Placement placement, long sinceUnixMillis, boolean revoked) {
+        boolean marked = placement.getUnreachableSinceUnixMillis() != 0;
+        if (marked && (!revoked || placement.getAwaitingExecution())) {
+            return placement;
+        }
+        return placement.toBuilder()
+                .setReady(false)
+                .setAwaitingExecution(revoked || placement.getAwaitingExecution())
+                .setNotReadyReason(revoked ? "its host's lease is revoked" : "its host is unreachable")
+                // 0 means reachable, and a simulated clock starts there.
+                .setUnreachableSinceUnixMillis(
+                        marked ? placement.getUnreachableSinceUnixMillis() : Math.max(1, sinceUnixMillis))
+                .build();
+    }
+}

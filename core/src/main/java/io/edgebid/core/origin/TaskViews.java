@@ -1,0 +1,41 @@
+package io.edgebid.core.origin;
+
+import io.edgebid.core.ledger.TaskCounts;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
+
+/** A task's status. It depends on the record alone, so a failover does not change it and each change has an event. */
+public final class TaskViews {
+    private TaskViews() {}
+
+    public static TaskView describeTask(TaskRecord task) {
+        Placement placement = task.getPlacement();
+        TaskState state = TaskCounts.getVisibleState(task);
+        boolean running = state == TaskState.TASK_STATE_RUNNING;
+        // Parameters may hold a camera's password.
+        TaskSpec spec = task.getSpec().getParameters().isEmpty()
+                ? task.getSpec()
+                : task.getSpec().toBuilder().clearParameters().build();
+        TaskView.Builder view = TaskView.newBuilder()
+                .setSpec(spec)
+                .setState(state)
+                .setSite(placement.getSite())
+                .setMachine(placement.getMachine())
+                .setFencingToken(placement.getFencingToken())
+                .setEndpoint(running ? placement.getEndpoint() : "")
+                .setReady(running && placement.getReady())
+                .setNotReadyReason(TaskTable.hasEnded(task) ? "" : placement.getNotReadyReason())
+                .setUnreachableSinceUnixMillis(placement.getUnreachableSinceUnixMillis())
+                .setFailureCount(task.getFailures().getFailureCount())
+                .setLastFailure(task.getFailures().getLastFailure())
+                .setCheckpointError(task.getCheckpointError());
+        if (task.hasOwedMove()) {
+            view.setDelayedMove(task.getOwedMove().getCause());
+        }
+        return view.build();
+    }
+}

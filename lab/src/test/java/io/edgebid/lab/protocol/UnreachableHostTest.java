@@ -1,0 +1,127 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_CANCELLED;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_CANCELLING;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_HOST_REACHABLE;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_HOST_UNREACHABLE;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_PLACED;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_READY;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_STARTED;
+import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+import static io.edgebid.core.proto.TaskState.TASK_STATE_CANCELLED;
+import static io.edgebid.core.proto.TaskState.TASK_STATE_CANCELLING;
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Event;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.simulation.CityFixture;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an origin says about a task whose host it cannot reach. */
+class UnreachableHostTest extends AbstractProtocolTest {
+    @BeforeEach
+    void placeTaskAtHost() {
+        city = CityFixture.builder()
+                .addSites(ORIGIN, HOST, "witness-1", "witness-2", "witness-3")
+                .startCity();
+        sendRequest(
+                ORIGIN,
+                ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder()
+                                .setSpec(createTask(TASK))
+                                .setHost(HOST)));
+        awaitReady(TASK);
+    }
+
+    @Test
+    void taskIsCancellingUntilItsStopIsCertain() {
+        city.partitionSites(ORIGIN);
+
+        assertThat(city.cancelTask(ORIGIN, TASK))
+                .extracting(TaskView::getState, TaskView::getSite)
+                .containsExactly(TASK_STATE_CANCELLING, HOST);
+        city.advanceMillis(40_000);
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TASK_STATE_CANCELLING);
+        assertThat(listEventKinds(TASK)).endsWith(EVENT_KIND_CANCELLING);
+        city.healCuts();
+        city.advanceMillis(1000);
+
+        assertThat(city.listRunningSites(TASK)).isEmpty();
+        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TASK_STATE_CANCELLED);
+        assertThat(listEventKinds(TASK)).endsWith(EVENT_KIND_CANCELLING, EVENT_KIND_CANCELLED);
+    }
+
+    @Test
+    void cancelTravelsThroughTheWitnesses() {
+        city.cutLink(ORIGIN, HOST);
+
+        assertThat(city.cancelTask(ORIGIN, TASK).getState()).isEqualTo(TASK_STATE_CANCELLED);
+        assertThat(city.listRunningSites(TASK)).isEmpty();
+        assertCommittedTaskCount(HOST, 0);
+    }
+
+    @Test
+    void taskOnAnIsolatedMachineIsCancellingUntilItsLeaseIsOver() {
+        city.isolateNode(city.getNode(HOST, city.getTask(ORIGIN, TASK).getMachine()));
+
+        assertThat(city.cancelTask(ORIGIN, TASK).getState()).isEqualTo(TASK_STATE_CANCELLING);
+        city.advanceMillis(4000);
+
+        assertThat(city.listRunningSites(TASK)).isEmpty();
+        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TASK_STATE_CANCELLED);
+    }
+
+    @Test
+    void statusSaysSinceWhenTheHostIsUnreachableAlsoAfterAFailover() {
+        city.advanceMillis(5000);
+        city.partitionSites(ORIGIN);
+        city.advanceMillis(2200);
+
+        TaskView task = city.getTask(ORIGIN, TASK);
+        Event event = sendRequest(ORIGIN, ClientRequest.newBuilder().setGetHistoryTaskId(TASK))
+                .getEvents()
+                .getEventsList()
+                .getLast();
+        assertThat(task.getReady()).isFalse();
+        assertThat(event.getKind()).isEqualTo(EVENT_KIND_HOST_UNREACHABLE);
+        assertThat(event.getUnixMillis() - task.getUnreachableSinceUnixMillis()).isBetween(2000L, 2200L);
+        assertThat(city.getSite(ORIGIN).getUnreachableTaskCount()).isEqualTo(1);
+        assertRefused(city.recallTask(ORIGIN, TASK), REFUSAL_REASON_SITE_UNREACHABLE);
+        city.getLeader(ORIGIN).cutPower();
+        city.advanceMillis(10_000);
+        assertThat(city.getTask(ORIGIN, TASK)).isEqualTo(task);
+        city.healCuts();
+        city.advanceMillis(1500);
+
+        assertThat(city.getTask(ORIGIN, TASK))
+                .extracting(TaskView::getReady, TaskView::getUnreachableSinceUnixMillis)
+                .containsExactly(true, 0L);
+        assertThat(listEventKinds(TASK)).endsWith(EVENT_KIND_HOST_REACHABLE, EVENT_KIND_READY);
+    }
+
+    @Test
+    void hostIsUnreachableIfOnlyTheOriginsMessagesAreLost() {
+        city.changeLinks(faults -> faults.withPartition(List.of(ORIGIN), null, true));
+        city.advanceMillis(15_000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isFalse();
+        assertThat(listEventKinds(TASK))
+                .endsWith(EVENT_KIND_READY, EVENT_KIND_HOST_UNREACHABLE)
+                .containsOnlyOnce(EVENT_KIND_HOST_UNREACHABLE);
+    }
+
+    @Test
+    void failoverOfTheOriginKeepsTheTaskReadyWithoutAnEvent() {
+        city.getLeader(ORIGIN).cutPower();
+
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+        city.advanceMillis(5000);
+        assertThat(listEventKinds(TASK)).containsExactly(EVENT_KIND_PLACED, EVENT_KIND_STARTED, EVENT_KIND_READY);
+    }
+}
