@@ -1,12 +1,16 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonFormat;
+
 /** What a {@link TaskEvent} reports. */
+@JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
 public enum EventType {
     /** The origin committed a move to {@code site}. The task has not started there yet. */
     PLACED,
     /** An execution started under a higher fencing token: after a move, or as a restart within its site. */
     STARTED,
-    /** The execution that had started reported its endpoint. */
+    /** The task can produce results, from now on or again. */
     READY,
     /** A move failed after it suspended the task, which starts again at {@code site}. */
     RESUMED,
@@ -33,5 +37,8 @@ public enum EventType {
     /** Stream only: the events before this line do not lead up to those after it. */
     GAP,
     /** Stream only: every matching event up to {@code cursor} has been sent. */
-    HEARTBEAT
+    HEARTBEAT,
+    /** A type of a later release. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
 }

@@ -1,6 +1,8 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A site's machines in order of index. */
 public record MachineListing(List<Machine> machines) {
@@ -9,6 +11,8 @@ public record MachineListing(List<Machine> machines) {
      *
      * @param node the lowest machine index of its process
      * @param available its worker holds a lease
+     * @param quarantined the whole machine takes no tasks, since executions fail on it
+     * @param quarantinedSlots null if no single slot is quarantined
      */
     public record Machine(
             int index,
@@ -18,5 +22,8 @@ public record MachineListing(List<Machine> machines) {
             int acceleratorSlots,
             int memoryMib,
             long freeAcceleratorSlots,
-            long freeMemoryMib) {}
+            long freeMemoryMib,
+            @JsonProperty(defaultValue = "false") boolean quarantined,
+            @Nullable List<Integer> quarantinedSlots,
+            @Nullable String quarantineReason) {}
 }

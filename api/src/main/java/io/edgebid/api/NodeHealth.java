@@ -1,5 +1,7 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ public record NodeHealth(
         boolean voter,
         @Nullable Reason reason) {
     /** Why a node is not ready. */
+    @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
     public enum Reason {
         STOPPING,
         /** No leader has been heard since the node started. */
@@ -22,6 +25,11 @@ public record NodeHealth(
         /** The leader is still measuring the round trips to other sites. */
         MEASURING_PEERS,
         /** The site needs this node as a voter, and it is still catching up. */
-        JOINING
+        JOINING,
+        /** This node's certificate or its authority has expired, so no new connection succeeds. */
+        CERTIFICATE_EXPIRED,
+        /** A reason of a later release. */
+        @JsonEnumDefaultValue
+        UNRECOGNIZED
     }
 }

@@ -7,13 +7,17 @@ import org.jspecify.annotations.Nullable;
  * The answer to a submission or an offload. The components from {@code started} to {@code rttMs} are present when
  * placed; {@code reason} and {@code candidates} when refused; {@code detail} when unknown.
  *
+ * @param delay why the task has not started yet; null if it has
+ * @param fencingToken null if the task has not started yet
  * @param endpoint where the task will accept its stream once ready; only for a started process
  * @param reason a lower-case code such as {@code no_capacity}
+ * @param model present if {@code reason} is {@code unknown_model}
  */
 public record PlacementAnswer(
         String id,
         Outcome outcome,
         @Nullable Boolean started,
+        @Nullable String delay,
         @Nullable String site,
         @Nullable Integer machine,
         @Nullable Long fencingToken,
@@ -21,8 +25,12 @@ public record PlacementAnswer(
         @Nullable Double rttMs,
         int roundCount,
         @Nullable String reason,
+        @Nullable String model,
         @Nullable List<Candidate> candidates,
         @Nullable String detail) {
+    /** The origin completes the move when the fault ends, at {@code site} or at another. */
+    public static final String DELAY_FAULT = "fault";
+
     /**
      * Why one site could not take the task.
      *
@@ -36,9 +44,9 @@ public record PlacementAnswer(
             @Nullable Long required,
             @Nullable Long available) {}
 
-    public static PlacementAnswer createPlaced(
+    /** Creates the answer for a task that has started. */
+    public static PlacementAnswer createStarted(
             String id,
-            boolean started,
             String site,
             int machine,
             long fencingToken,
@@ -48,7 +56,8 @@ public record PlacementAnswer(
         return new PlacementAnswer(
                 id,
                 Outcome.PLACED,
-                started,
+                true,
+                null,
                 site,
                 machine,
                 fencingToken,
@@ -57,15 +66,50 @@ public record PlacementAnswer(
                 roundCount,
                 null,
                 null,
+                null,
                 null);
     }
 
-    public static PlacementAnswer createRefused(String id, int roundCount, String reason, List<Candidate> candidates) {
+    /** Creates the answer for a task whose start a fault delays. */
+    public static PlacementAnswer createDelayed(String id, String site, int machine, double rttMs, int roundCount) {
         return new PlacementAnswer(
-                id, Outcome.REFUSED, null, null, null, null, null, null, roundCount, reason, candidates, null);
+                id,
+                Outcome.PLACED,
+                false,
+                DELAY_FAULT,
+                site,
+                machine,
+                null,
+                null,
+                rttMs,
+                roundCount,
+                null,
+                null,
+                null,
+                null);
+    }
+
+    public static PlacementAnswer createRefused(
+            String id, int roundCount, String reason, @Nullable String model, List<Candidate> candidates) {
+        return new PlacementAnswer(
+                id,
+                Outcome.REFUSED,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                roundCount,
+                reason,
+                model,
+                candidates,
+                null);
     }
 
     public static PlacementAnswer createUnknown(String id, String detail) {
-        return new PlacementAnswer(id, Outcome.UNKNOWN, null, null, null, null, null, null, 0, null, null, detail);
+        return new PlacementAnswer(
+                id, Outcome.UNKNOWN, null, null, null, null, null, null, null, 0, null, null, null, detail);
     }
 }

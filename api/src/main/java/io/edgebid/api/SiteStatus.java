@@ -1,5 +1,6 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param leader the lowest machine index of the leading process
  * @param policy the values that are set, by their keys in the directory file
  * @param failureTolerance how many more voters may crash before the site loses its quorum
+ * @param failingTaskCount this origin's tasks that have not been ready since an execution failed
+ * @param unreachableTaskCount this origin's tasks whose host it cannot reach
+ * @param delayedMoveCount acknowledged moves that a fault is delaying
  */
 public record SiteStatus(
         String id,
@@ -22,6 +26,11 @@ public record SiteStatus(
         int machineCount,
         int availableMachineCount,
         int pendingTaskCount,
+        @JsonProperty(defaultValue = "0") int failingTaskCount,
+        @JsonProperty(defaultValue = "0") int unreachableTaskCount,
+        @JsonProperty(defaultValue = "0") int delayedMoveCount,
+        @JsonProperty(defaultValue = "0") int quarantinedMachineCount,
+        @JsonProperty(defaultValue = "0") int quarantinedSlotCount,
         boolean shedding,
         boolean draining,
         List<Integer> drainingMachines,

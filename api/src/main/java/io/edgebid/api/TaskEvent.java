@@ -1,15 +1,20 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A committed fact about a task at its origin, or a gap or heartbeat of the event stream.
+ * A committed fact about a task at its origin or about a machine of the site, or a gap or heartbeat of the event stream.
  *
  * @param cursor opaque; the {@code after} parameter that resumes behind this event, on any node of the site
  * @param time RFC 3339, by the wall clock of the leader; for display only
  * @param waitMs since the request was first sent; on a refusal, and on the start that completes a move
  * @param reason why a move was refused, or for a gap, {@code expired} or {@code unknown_cursor}
+ * @param detail why an execution failed or is not ready, a checkpoint was dropped, or a machine is quarantined
+ * @param failureCount the task's consecutive failed executions, including this one
+ * @param slots those that a quarantine concerns; null for the whole machine
  */
 public record TaskEvent(
         EventType type,
@@ -22,7 +27,10 @@ public record TaskEvent(
         @Nullable String endpoint,
         @Nullable Double waitMs,
         @Nullable String reason,
-        @Nullable Move move) {
+        @Nullable Move move,
+        @Nullable String detail,
+        @Nullable Integer failureCount,
+        @Nullable List<Integer> slots) {
     /** The cursor that precedes the oldest retained event. */
     public static final String FIRST_CURSOR = "0";
 
@@ -62,17 +70,21 @@ public record TaskEvent(
             @Nullable Double repliedMs) {}
 
     /** How an {@link Offer} ended. */
+    @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
     public enum OfferResult {
         WON,
         /** The site bid, and another site or none was chosen. */
         LOST,
         DECLINED,
         /** The negotiation ended before a reply arrived. */
-        NO_REPLY
+        NO_REPLY,
+        /** A result of a later release. */
+        @JsonEnumDefaultValue
+        UNRECOGNIZED
     }
 
     /** Creates a gap or a heartbeat. */
     public static TaskEvent createMarker(EventType type, String cursor, String time, @Nullable String reason) {
-        return new TaskEvent(type, cursor, time, null, null, null, null, null, null, reason, null);
+        return new TaskEvent(type, cursor, time, null, null, null, null, null, null, reason, null, null, null, null);
     }
 }

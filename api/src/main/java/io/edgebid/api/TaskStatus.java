@@ -1,5 +1,6 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,9 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task as its origin records it. {@code site} and {@code machine} are null while it is assigned to no site.
  *
- * @param ready its model has loaded
+ * @param ready it can produce results now
+ * @param notReadyReason null if it is ready, has ended, or is loading as usual
+ * @param hostUnreachableSince RFC 3339; null unless the origin has lost contact with {@code site}
+ * @param delay {@link PlacementAnswer#DELAY_FAULT} while a fault delays {@code delayedMove}
+ * @param delayedMove the acknowledged {@code submission}, {@code offload} or {@code recall} that has not started yet
  * @param endpoint where its process accepts its stream, while it runs
- * @param failureCount how often its process has failed in a row at this site
+ * @param failureCount its consecutive failed executions, at any site
+ * @param checkpointError why its latest checkpoint was not stored
+ * @param kind null for a kind of a later release
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 public record TaskStatus(
@@ -19,10 +26,18 @@ public record TaskStatus(
         @Nullable Integer machine,
         long fencingToken,
         boolean ready,
+        @Nullable String notReadyReason,
+        @Nullable String hostUnreachableSince,
+        @Nullable String delay,
+        @Nullable String delayedMove,
         @Nullable String endpoint,
         int failureCount,
         @Nullable String lastFailure,
+        @Nullable String checkpointError,
+
+        @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
         TaskKind kind,
+
         String model,
         int acceleratorSlots,
         int memoryMib,

@@ -139,13 +139,29 @@ class OpenApiTest {
         assertThat(validatedRoutes).isEqualTo(operationsByRoute.keySet());
     }
 
+    /** Generators turn a union into code that rejects valid answers, and a default into a required field. */
     @Test
-    void rejectsAPlacementWithoutItsSite() {
-        JsonNode content = operationsByRoute.get("POST /v1/tasks").at("/responses/200/content");
+    void usesNoKeywordThatBreaksGeneratedClients() {
+        JsonNode described = document.at("/components/schemas");
 
-        assertThat(loadSchema(content)
-                        .validate(parseJson("{\"id\": \"a\", \"outcome\": \"placed\", \"round_count\": 1}")))
-                .isNotEmpty();
+        assertThat(List.of("oneOf", "anyOf", "allOf", "default"))
+                .allSatisfy(keyword ->
+                        assertThat(described.findValues(keyword)).as(keyword).isEmpty());
+    }
+
+    /** A generated client rejects any value outside an enum, such as one that a later release adds. */
+    @Test
+    void closesOnlyTheEnumsThatNoResponseExtends() {
+        List<String> closedProperties = new ArrayList<>();
+        document.at("/components/schemas")
+                .forEachEntry((name, schema) -> schema.path("properties").forEachEntry((key, property) -> {
+                    if (property.has("enum")) {
+                        closedProperties.add(name + "." + key);
+                    }
+                }));
+
+        assertThat(closedProperties)
+                .containsExactlyInAnyOrder("TaskSubmission.kind", "PlacementAnswer.outcome", "Problem.outcome");
     }
 
     @Test
@@ -196,7 +212,11 @@ class OpenApiTest {
         if (type instanceof ParameterizedType list && list.getRawType().equals(List.class)) {
             compareSchema(schema.get("items"), list.getActualTypeArguments()[0]);
         } else if (type instanceof Class<?> enumeration && enumeration.isEnum()) {
-            assertThat(schema.get("enum")).hasToString(Json.toText(enumeration.getEnumConstants()));
+            List<?> constants = Stream.of(enumeration.getEnumConstants())
+                    .filter(constant -> !constant.toString().equals("UNRECOGNIZED"))
+                    .toList();
+            assertThat(schema.get(schema.has("enum") ? "enum" : "x-extensible-enum"))
+                    .hasToString(Json.toText(constants));
         } else if (type instanceof Class<?> record && record.isRecord()) {
             Map<String, Type> typesByKey = Stream.of(record.getRecordComponents())
                     .collect(Collectors.toMap(

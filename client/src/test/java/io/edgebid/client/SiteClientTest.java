@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SiteClientTest {
-    static final PlacementAnswer PLACED = PlacementAnswer.createPlaced("a", true, "b", 1, 2, "host:7500", 3, 1);
+    static final PlacementAnswer PLACED = PlacementAnswer.createStarted("a", "b", 1, 2, "host:7500", 3, 1);
     private static final NodeHealth HEALTH = new NodeHealth(true, true, true, null);
 
     @AutoClose

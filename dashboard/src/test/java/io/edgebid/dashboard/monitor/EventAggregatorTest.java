@@ -111,6 +111,8 @@ class EventAggregatorTest {
                 cause == null ? null : new TaskEvent.Move(cause, null, 5, 20, null, 8, 1, List.of(), List.of());
         String time = Instant.ofEpochMilli(eventTimeMs).toString();
         aggregator.recordEvent(
-                origin, new TaskEvent(type, "1", time, task, host, null, null, null, waitMs, reason, move), NOW_MS);
+                origin,
+                new TaskEvent(type, "1", time, task, host, null, null, null, waitMs, reason, move, null, null, null),
+                NOW_MS);
     }
 }

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,7 +73,7 @@ public final class CityExport {
                 null,
                 task.id(),
                 origin,
-                task.kind(),
+                Objects.requireNonNull(task.kind(), "a task has a kind that only a later release can export"),
                 task.model(),
                 task.acceleratorSlots(),
                 task.memoryMib(),

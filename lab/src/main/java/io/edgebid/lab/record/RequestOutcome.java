@@ -9,7 +9,9 @@ public enum RequestOutcome {
     PLACED,
     REFUSED,
     UNKNOWN,
-    /** A cancel ended the task. */
+    /** A cancel took effect, but the task may still be working. */
+    CANCELLING,
+    /** A cancel took effect, and the task has stopped. */
     CANCELLED,
     /** A cancel found the task completed. */
     COMPLETED,

@@ -3,7 +3,6 @@ package io.edgebid.lab.replay;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ShedAnswer;
-import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RequestOutcome;
@@ -26,8 +25,13 @@ public sealed interface SiteReply {
             case Placement(PlacementAnswer answer) -> HistoryLine.Answer.of(answeredUs, answer);
             case Shed _, Acknowledgement _ -> HistoryLine.Answer.of(answeredUs, RequestOutcome.OK, null);
             case Cancellation(TaskStatus status) -> {
-                RequestOutcome outcome =
-                        status.state() == TaskState.COMPLETED ? RequestOutcome.COMPLETED : RequestOutcome.CANCELLED;
+                RequestOutcome outcome = switch (status.state()) {
+                    case COMPLETED -> RequestOutcome.COMPLETED;
+                    case CANCELLED -> RequestOutcome.CANCELLED;
+                    case CANCELLING -> RequestOutcome.CANCELLING;
+                    // No cancel may answer with these, and the checker reports an unknown outcome.
+                    case PENDING, RUNNING, UNRECOGNIZED -> RequestOutcome.UNKNOWN;
+                };
                 yield new HistoryLine.Answer(answeredUs, outcome, status.site(), null, null, null, null, null, null);
             }
             case Failure(Problem problem) -> {

@@ -121,7 +121,8 @@ class CityExportTest {
         return new SiteSnapshot(
                 SiteConversions.toSiteStatus(view),
                 new MachineListing(IntStream.range(0, 3)
-                        .mapToObj(index -> new MachineListing.Machine(index, index, true, index == 2, 2, 8192, 0, 0))
+                        .mapToObj(index -> new MachineListing.Machine(
+                                index, index, true, index == 2, 2, 8192, 0, 0, false, null, null))
                         .toList()),
                 new PeerListing(List.of(new PeerListing.Peer(peer, rttMs, true))),
                 Stream.of(tasks)

@@ -165,11 +165,11 @@ class ScenarioReplayTest {
     }
 
     private static PlacementAnswer createPlacement(String task) {
-        return PlacementAnswer.createPlaced(task, true, "a", 0, 1, null, 0, 0);
+        return PlacementAnswer.createStarted(task, "a", 0, 1, null, 0, 0);
     }
 
     private static SiteReply.Placement createRefusal() {
-        return new SiteReply.Placement(PlacementAnswer.createRefused("y", 1, "no_capacity", List.of()));
+        return new SiteReply.Placement(PlacementAnswer.createRefused("y", 1, "no_capacity", null, List.of()));
     }
 
     /** Uses up {@code replies} and {@code leaders}, then places every task and reports node 0 as the leader. */

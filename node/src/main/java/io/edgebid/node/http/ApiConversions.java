@@ -17,6 +17,7 @@ import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.RequestError;
@@ -25,6 +26,9 @@ import io.edgebid.core.proto.Shortage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskView;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -38,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class ApiConversions {
     public static final Map<RefusalReason, String> REFUSAL_CODES = deriveCodes(RefusalReason.class, "REFUSAL_REASON_");
     static final Map<DeclineReason, String> DECLINE_CODES = deriveCodes(DeclineReason.class, "DECLINE_REASON_");
+    static final Map<MoveCause, String> CAUSE_CODES = deriveCodes(MoveCause.class, "MOVE_CAUSE_");
+    /** A fixed number of digits makes times sort as text. */
+    private static final DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
     private ApiConversions() {}
 
@@ -72,20 +80,27 @@ public final class ApiConversions {
     public static PlacementAnswer toPlacementAnswer(Answer answer) {
         return switch (answer.getOutcome()) {
             case OUTCOME_PLACED ->
-                PlacementAnswer.createPlaced(
-                        answer.getTaskId(),
-                        answer.getStarted(),
-                        answer.getSite(),
-                        answer.getMachine(),
-                        answer.getFencingToken(),
-                        emptyToNull(answer.getEndpoint()),
-                        answer.getRttMs(),
-                        answer.getRoundCount());
+                answer.getStarted()
+                        ? PlacementAnswer.createStarted(
+                                answer.getTaskId(),
+                                answer.getSite(),
+                                answer.getMachine(),
+                                answer.getFencingToken(),
+                                emptyToNull(answer.getEndpoint()),
+                                answer.getRttMs(),
+                                answer.getRoundCount())
+                        : PlacementAnswer.createDelayed(
+                                answer.getTaskId(),
+                                answer.getSite(),
+                                answer.getMachine(),
+                                answer.getRttMs(),
+                                answer.getRoundCount());
             case OUTCOME_REFUSED ->
                 PlacementAnswer.createRefused(
                         answer.getTaskId(),
                         answer.getRoundCount(),
                         Objects.requireNonNull(REFUSAL_CODES.get(answer.getReason())),
+                        emptyToNull(answer.getModel()),
                         toCandidates(answer.getCandidatesList()));
             case OUTCOME_UNKNOWN, UNRECOGNIZED ->
                 PlacementAnswer.createUnknown(answer.getTaskId(), "no leader answered before the deadline");
@@ -100,7 +115,11 @@ public final class ApiConversions {
                 .toList();
         boolean fits = answer.getOutcome() == Outcome.OUTCOME_PLACED;
         return new DryRunAnswer(
-                answer.getTaskId(), fits, fits ? null : REFUSAL_CODES.get(answer.getReason()), candidates);
+                answer.getTaskId(),
+                fits,
+                fits ? null : REFUSAL_CODES.get(answer.getReason()),
+                emptyToNull(answer.getModel()),
+                candidates);
     }
 
     public static ShedAnswer toShedAnswer(ShedResult result) {
@@ -128,9 +147,14 @@ public final class ApiConversions {
                 assigned ? task.getMachine() : null,
                 task.getFencingToken(),
                 task.getReady(),
+                emptyToNull(task.getNotReadyReason()),
+                task.getUnreachableSinceUnixMillis() == 0 ? null : formatTime(task.getUnreachableSinceUnixMillis()),
+                task.hasDelayedMove() ? PlacementAnswer.DELAY_FAULT : null,
+                task.hasDelayedMove() ? CAUSE_CODES.get(task.getDelayedMove()) : null,
                 emptyToNull(task.getEndpoint()),
                 task.getFailureCount(),
                 emptyToNull(task.getLastFailure()),
+                emptyToNull(task.getCheckpointError()),
                 spec.getKind() == TASK_KIND_CHAT ? TaskKind.CHAT : TaskKind.CAMERA,
                 spec.getModel(),
                 spec.getAcceleratorSlots(),
@@ -140,7 +164,7 @@ public final class ApiConversions {
                 spec.getDurationMs() / 1000.0,
                 spec.getPriority(),
                 spec.getForwardingMbps(),
-                spec.getAllowedDistrictsCount() == 0 ? null : List.copyOf(spec.getAllowedDistrictsList()));
+                emptyToNull(spec.getAllowedDistrictsList()));
     }
 
     public static Problem toProblem(RequestError error) {
@@ -173,6 +197,14 @@ public final class ApiConversions {
 
     static @Nullable String emptyToNull(String text) {
         return text.isEmpty() ? null : text;
+    }
+
+    static <T> @Nullable List<T> emptyToNull(List<T> values) {
+        return values.isEmpty() ? null : List.copyOf(values);
+    }
+
+    static String formatTime(long unixMillis) {
+        return TIME_FORMAT.format(Instant.ofEpochMilli(unixMillis));
     }
 
     static <E extends Enum<E>> Map<E, String> deriveCodes(Class<E> type, String prefix) {

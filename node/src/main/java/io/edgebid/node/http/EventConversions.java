@@ -12,12 +12,8 @@ import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventGap;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.EventPage;
-import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
 import io.edgebid.core.proto.OfferTrace;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -30,14 +26,9 @@ import java.util.regex.Pattern;
 
 /** Converts the core's events and cursors to those of the API. */
 final class EventConversions {
-    private static final Map<MoveCause, String> CAUSE_CODES =
-            ApiConversions.deriveCodes(MoveCause.class, "MOVE_CAUSE_");
     private static final Map<EventGap, String> GAP_CODES = ApiConversions.deriveCodes(EventGap.class, "EVENT_GAP_");
     private static final String KIND_PREFIX = "EVENT_KIND_";
     private static final Pattern CURSOR = Pattern.compile("([0-9a-f]{1,16})-([0-9a-f]{1,16})");
-    /** A fixed number of digits makes times sort as text. */
-    private static final DateTimeFormatter TIME_FORMAT =
-            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
     private EventConversions() {}
 
@@ -61,8 +52,8 @@ final class EventConversions {
             try {
                 kinds.add(EventKind.valueOf(KIND_PREFIX + name.strip().toUpperCase(Locale.ROOT)));
             } catch (IllegalArgumentException e) {
-                String knownTypes =
-                        EnumSet.range(EventType.PLACED, EventType.REFUSED).toString();
+                String knownTypes = EnumSet.range(EventType.PLACED, EventType.QUARANTINE_ENDED)
+                        .toString();
                 throw new IllegalArgumentException(
                         "type must list values from " + knownTypes.toLowerCase(Locale.ROOT) + ", got " + name, e);
             }
@@ -73,7 +64,7 @@ final class EventConversions {
     /** Returns a gap if the page has one, and then its events or else a heartbeat. */
     static List<TaskEvent> toStreamLines(EventPage page, long nowUnixMillis) {
         List<TaskEvent> lines = new ArrayList<>();
-        String now = formatTime(nowUnixMillis);
+        String now = ApiConversions.formatTime(nowUnixMillis);
         if (page.getGap() != EventGap.EVENT_GAP_NONE) {
             lines.add(TaskEvent.createMarker(
                     EventType.GAP, formatCursor(page.getStart()), now, GAP_CODES.get(page.getGap())));
@@ -95,7 +86,7 @@ final class EventConversions {
                 page.getTruncated() ? formatCursor(page.getEnd()) : null,
                 page.getGap() == EventGap.EVENT_GAP_NONE
                         ? null
-                        : formatTime(page.getStart().getUnixMillis()));
+                        : ApiConversions.formatTime(page.getStart().getUnixMillis()));
     }
 
     private static List<TaskEvent> toTaskEvents(EventPage page) {
@@ -108,8 +99,8 @@ final class EventConversions {
         return new TaskEvent(
                 EventType.valueOf(event.getKind().name().substring(KIND_PREFIX.length())),
                 formatCursor(EventTable.toCursor(event)),
-                formatTime(event.getUnixMillis()),
-                event.getTaskId(),
+                ApiConversions.formatTime(event.getUnixMillis()),
+                ApiConversions.emptyToNull(event.getTaskId()),
                 located ? details.getSite() : null,
                 located ? details.getMachine() : null,
                 details.getFencingToken() > 0 ? details.getFencingToken() : null,
@@ -118,12 +109,15 @@ final class EventConversions {
                 details.getMove().hasReason()
                         ? ApiConversions.REFUSAL_CODES.get(details.getMove().getReason())
                         : null,
-                details.hasMove() ? toMove(details.getMove()) : null);
+                details.hasMove() ? toMove(details.getMove()) : null,
+                ApiConversions.emptyToNull(details.getDetail()),
+                details.getFailureCount() > 0 ? details.getFailureCount() : null,
+                ApiConversions.emptyToNull(details.getSlotsList()));
     }
 
     private static TaskEvent.Move toMove(MoveTrace move) {
         return new TaskEvent.Move(
-                Objects.requireNonNull(CAUSE_CODES.get(move.getCause())),
+                Objects.requireNonNull(ApiConversions.CAUSE_CODES.get(move.getCause())),
                 ApiConversions.emptyToNull(move.getFromSite()),
                 move.getPriority(),
                 move.getLatencyLimitMs(),
@@ -156,10 +150,6 @@ final class EventConversions {
         return cursor.getId() == 0
                 ? TaskEvent.FIRST_CURSOR
                 : Long.toHexString(cursor.getId()) + "-" + Long.toHexString(cursor.getUnixMillis());
-    }
-
-    private static String formatTime(long unixMillis) {
-        return TIME_FORMAT.format(Instant.ofEpochMilli(unixMillis));
     }
 
     private static double toMillis(long micros) {

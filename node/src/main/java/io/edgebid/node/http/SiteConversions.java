@@ -35,6 +35,11 @@ public final class SiteConversions {
                 site.getMachineCount(),
                 site.getAvailableMachineCount(),
                 site.getPendingTaskCount(),
+                site.getFailingTaskCount(),
+                site.getUnreachableTaskCount(),
+                site.getDelayedMoveCount(),
+                site.getQuarantinedMachineCount(),
+                site.getQuarantinedSlotCount(),
                 site.getShedding(),
                 site.getDrainState().getSite(),
                 List.copyOf(site.getDrainState().getMachinesList()),
@@ -58,7 +63,10 @@ public final class SiteConversions {
                     view.getAcceleratorSlots(),
                     view.getMemoryMib(),
                     view.getFreeAcceleratorSlots(),
-                    view.getFreeMemoryMib()));
+                    view.getFreeMemoryMib(),
+                    view.getQuarantined(),
+                    ApiConversions.emptyToNull(view.getQuarantinedSlotsList()),
+                    ApiConversions.emptyToNull(view.getQuarantineReason())));
         }
         return new MachineListing(machines);
     }
@@ -73,7 +81,8 @@ public final class SiteConversions {
     static DrainStatus toDrainStatus(DrainView drain) {
         return new DrainStatus(
                 drain.getDraining(),
-                drain.getRemainingTaskCount(),
+                drain.getRemainingTaskCount() + drain.getLoadingTaskCount(),
+                drain.getLoadingTaskCount(),
                 drain.getBlockedTaskCount(),
                 drain.getBlockedTasksList().stream()
                         .map(task -> new DrainStatus.BlockedTask(

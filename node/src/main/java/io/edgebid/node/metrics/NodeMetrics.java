@@ -22,6 +22,7 @@ public final class NodeMetrics {
         MetricRegistry registry = new MetricRegistry(id);
         server.getRouter().setObserver(new RequestMetrics(registry));
         SiteMetrics site = new SiteMetrics(registry);
+        registry.addGauge("ready", "1 if /readyz succeeds.", () -> info.get().ready() ? 1 : 0);
         addNodeMetrics(registry, node);
         addProcessMetrics(registry);
         registry.addGauge("api_connections", "Open connections of API clients.", server::getConnectionCount);
@@ -51,8 +52,6 @@ public final class NodeMetrics {
     }
 
     private static void addNodeMetrics(MetricRegistry registry, Node node) {
-        registry.addGauge(
-                "ready", "1 if /readyz succeeds.", () -> node.getStatus().ready() ? 1 : 0);
         registry.addGauge(
                 "leader",
                 "1 if this node leads its site.",

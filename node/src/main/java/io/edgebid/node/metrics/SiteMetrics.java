@@ -32,8 +32,9 @@ final class SiteMetrics {
                 "tasks",
                 "Tasks that were submitted to this site and have not ended.",
                 (site, sink) -> {
-                    sink.call(site.placedTaskCount(), "placed");
-                    sink.call(site.pendingTaskCount(), "pending");
+                    int pendingCount = site.view().getPendingTaskCount();
+                    sink.call(site.placedTaskCount() + site.pendingTaskCount() - pendingCount, "placed");
+                    sink.call(pendingCount, "pending");
                 },
                 "state");
         addGauges(
@@ -45,10 +46,27 @@ final class SiteMetrics {
                     sink.call(site.view().getMachineCount() - availableCount, "unavailable");
                 },
                 "state");
-        addGauge(
+        addCount(
+                "failing_tasks",
+                "Tasks of this origin that have not been ready since an execution failed.",
+                SiteView::getFailingTaskCount);
+        addCount(
+                "unreachable_tasks",
+                "Tasks of this origin whose host it cannot reach.",
+                SiteView::getUnreachableTaskCount);
+        addCount("delayed_moves", "Acknowledged moves that a fault is delaying.", SiteView::getDelayedMoveCount);
+        addCount(
+                "quarantined_machines",
+                "Machines that take no tasks, since executions fail on them.",
+                SiteView::getQuarantinedMachineCount);
+        addCount(
+                "quarantined_slots",
+                "Accelerator slots that take no tasks, since executions fail on them.",
+                SiteView::getQuarantinedSlotCount);
+        addCount(
                 "failure_tolerance",
                 "Voters that can fail before the site loses its quorum.",
-                site -> site.view().getFailureTolerance());
+                SiteView::getFailureTolerance);
         addGauge(
                 "shedding",
                 "1 while the site sheds tasks, and so does not bid.",
@@ -82,6 +100,10 @@ final class SiteMetrics {
                     sink.call(scale * amount.applyAsLong(view.getCapacity()) - committed - held, "free");
                 },
                 "state");
+    }
+
+    private void addCount(String name, String help, ToLongFunction<SiteView> count) {
+        addGauge(name, help, site -> count.applyAsLong(site.view()));
     }
 
     private void addGauge(String name, String help, Function<SiteStatistics, Number> value) {

@@ -60,6 +60,7 @@ class ApiRoutesTest {
                 .setAnswer(Answer.newBuilder()
                         .setTaskId("gate-7")
                         .setOutcome(Outcome.OUTCOME_PLACED)
+                        .setStarted(true)
                         .setSite("b")
                         .setFencingToken(9)
                         .setRttMs(4.5)
@@ -69,7 +70,7 @@ class ApiRoutesTest {
                 "POST /v1/tasks", SUBMISSION, "Idempotency-Key: key 1", "Edgebid-Request-Age-Ms: 300");
 
         assertThat(response.body()).isEqualTo("""
-                {"id":"gate-7","outcome":"placed","started":false,"site":"b","machine":0,"fencing_token":9,\
+                {"id":"gate-7","outcome":"placed","started":true,"site":"b","machine":0,"fencing_token":9,\
                 "rtt_ms":4.5,"round_count":1}""");
         assertThat(response.headers()).containsEntry("Edgebid-Leader", "true");
         ClientRequest request = server.requests.getFirst();
