@@ -101,7 +101,13 @@ public final class EnvelopeRouter {
                     // Otherwise an origin that filled this site would take it for full after its tasks have ended.
                     reportRequired |= message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE;
                 }
-                case RELEASE, RELAYED_RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
+                case RELEASE -> {
+                    background = false;
+                    if (message.getRelease().getAcknowledgementRequired()) {
+                        peer.expectReply(context.getNowNanos());
+                    }
+                }
+                case RELAYED_RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
                 case PROBE, LEASE_REQUEST, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
                 case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
                 case LEASE_GRANT, WITNESS_REPLY, HEALTH, DRAIN, CLAIMS, BODY_NOT_SET -> {}

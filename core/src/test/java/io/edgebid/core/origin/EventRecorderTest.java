@@ -69,6 +69,7 @@ class EventRecorderTest {
                 .setPlacement(Placement.newBuilder()
                         .setSite("a")
                         .setFencingToken(fencingToken)
-                        .setEndpoint(endpoint));
+                        .setEndpoint(endpoint)
+                        .setReady(endpoint.equals("host:2")));
     }
 }

@@ -125,6 +125,10 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(reservation -> !reservation.isHold()
                                 && reservation.isUnrequested()
                                 && new Interval(source.startUs(), untilUs).contains(reservation.getStartUs()))
+                || OwedMove.listMoves(task, run.getClockErrorUs()).stream()
+                        .anyMatch(owed -> !owed.request().equals(offload)
+                                && owed.request().scheduledUs() < untilUs
+                                && owed.mayBeOwedDuring(source))
                 || run.getRoundTrips()
                         .hasChanged(
                                 submit.site(),

@@ -9,10 +9,12 @@ import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** P3: a placement is acknowledged only once the winner has recorded it, and is never lost afterwards. */
@@ -31,9 +33,16 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
         }
         List<TaskTimeline> missingTasks =
                 run.getTasks().stream().filter(run::isMissingAtEnd).toList();
-        if (!missingTasks.isEmpty() && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
+        List<OwedMove> incompleteMoves = run.getTasks().stream()
+                .filter(TaskTimeline::isExpectedToRun)
+                .flatMap(task -> OwedMove.listMoves(task, run.getClockErrorUs()).stream())
+                .filter(move -> !move.isComplete() && !move.mayBeReplaced())
+                .toList();
+        if ((!missingTasks.isEmpty() || !incompleteMoves.isEmpty())
+                && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
             SpareCapacity spareCapacity = new SpareCapacity(run);
             missingTasks.forEach(task -> checkMissingTask(task, spareCapacity));
+            incompleteMoves.forEach(move -> checkIncompleteMove(move, spareCapacity));
         }
     }
 
@@ -107,6 +116,27 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     private static boolean matchesAnswer(Execution execution, Answer answer) {
         return (answer.hostMachine() == null || answer.hostMachine() == execution.machine())
                 && (answer.fencingToken() == null || answer.fencingToken() == execution.fencingToken());
+    }
+
+    private void checkIncompleteMove(OwedMove move, SpareCapacity spareCapacity) {
+        long endUs = run.getEndUs();
+        Submit submit = move.task().findSubmit();
+        if (submit == null) {
+            return;
+        }
+        // Another site with a watermark declines while it sheds, and the record does not show whether it does.
+        Predicate<String> isEligible = site -> move.isDestination(site)
+                && (site.equals(submit.site())
+                        || run.getDirectory().getSite(site).policy().highWatermark() == null)
+                && run.getRoundTrips().isVerifiablyWithinLimit(submit, site, endUs);
+        spareCapacity
+                .findSiteWithRoom(submit, new Interval(endUs - MAX_RETRY_US, endUs), isEligible)
+                .ifPresent(site -> violations.accept(Rule.MOVE_DROPPED.createViolation(
+                        endUs,
+                        site,
+                        submit.task(),
+                        "was answered placed at " + move.request().answer().answeredUs()
+                                + " us but has not moved by the end, although this site has room")));
     }
 
     private void checkMissingTask(TaskTimeline task, SpareCapacity spareCapacity) {

@@ -3,6 +3,7 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.ExecutionLine.Reason;
@@ -82,12 +83,13 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
     }
 
     /**
-     * A cancelled task has stopped when the answer arrives. Only if a fault kept the stop from its worker may the answer
-     * name the host instead, and the stop is then due once the path to that worker has been open for long enough.
+     * A task has stopped when a cancel is answered {@code cancelled}. Only if a fault kept the stop from its worker may the
+     * answer be another and name the host, and the stop is then due once the path to that worker has been open for long enough.
      */
     private long computeStopDeadlineUs(HistoryLine cancel, long answeredUs, Execution execution) {
         String origin = ((Cancel) cancel.event()).site();
-        if (!execution.site().equals(cancel.answer().host())
+        if (cancel.answer().outcome() == RequestOutcome.CANCELLED
+                || !execution.site().equals(cancel.answer().host())
                 || !run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs))) {
             return answeredUs;
         }

@@ -12,7 +12,7 @@ import java.util.List;
  * @param stoppedByFaultCount executions after which the task ran nowhere until a lease was over
  * @param blockedHandoverCount handovers that kept a task suspended for over 1 s during an outage
  * @param notStartedCount placements answered with {@code started: false}
- * @param revertedPlacementCount those of them that never started at the host in the answer
+ * @param redirectedPlacementCount those of them that a fault kept from ever starting at the host in the answer
  * @param waitedForHostSiteCount tasks of a lost host site that did not run again before it returned
  * @param notRunningAtEndCount acknowledged tasks that are not running at the end, excused or not
  */
@@ -20,7 +20,7 @@ public record InherentLimits(
         long stoppedByFaultCount,
         long blockedHandoverCount,
         long notStartedCount,
-        long revertedPlacementCount,
+        long redirectedPlacementCount,
         long waitedForHostSiteCount,
         long rerunAfterCompletionCount,
         long notRunningAtEndCount) {

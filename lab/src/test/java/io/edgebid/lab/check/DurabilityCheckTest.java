@@ -5,6 +5,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import io.edgebid.node.record.LedgerLine;
@@ -125,6 +126,18 @@ class DurabilityCheckTest extends CheckerFixture {
         record.redeclareSlots(site, 2, reloadMs)
                 .addSubmit(1000, "a", createPlaced(2400, HOST, false))
                 .addRun("a", HOST, 0, 2300, END_MS, null);
+
+        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"origin, MOVE_DROPPED", "host,"})
+    void acknowledgedOffloadMustLeaveItsSourceAfterTheFault(String finalSite, Rule expectedRule) {
+        record.addPreload("a", 0, 1010, Reason.SUSPENDED)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPlaced(2400, HOST, false))
+                .addHold("a", HOST, 1005, 3200)
+                .addPartition(ORIGIN, 1010, 9000)
+                .addRun("a", finalSite, 0, 9500, END_MS, null);
 
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }

@@ -76,11 +76,16 @@ class SingleOwnerCheckTest extends CheckerFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 900, 6000, 0", "false, 900, 6000, 1", "true, 900, 8100, 1", "true, 2500, 6000, 1"})
-    void allowsLateStopOnlyIfCancelNamesDisconnectedHost(
-            boolean namesHost, double cutMs, long stopMs, int expectedCount) {
-        Answer answer = new Answer(
-                2_200_000L, RequestOutcome.CANCELLED, namesHost ? HOST : null, null, null, null, null, null, null);
+    @CsvSource({
+        "CANCELLING, true, 900, 6000, 0",
+        "CANCELLED, true, 900, 6000, 1",
+        "CANCELLING, false, 900, 6000, 1",
+        "CANCELLING, true, 900, 8100, 1",
+        "CANCELLING, true, 2500, 6000, 1"
+    })
+    void allowsLateStopOnlyIfCancellingAtDisconnectedHost(
+            RequestOutcome outcome, boolean namesHost, double cutMs, long stopMs, int expectedCount) {
+        Answer answer = new Answer(2_200_000L, outcome, namesHost ? HOST : null, null, null, null, null, null, null);
         record.addSubmit(0, "a", createPlaced(0, HOST, true))
                 .addRun("a", HOST, 0, 0, stopMs, Reason.CANCELLED)
                 .addPartition(HOST, cutMs, 5000)
@@ -96,7 +101,7 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addFault(new Isolate(900.0, ORIGIN, new MachineSelector.Index(0)), 0)
                 .addRequest(
                         new Cancel(1000.0, "a", ORIGIN),
-                        new Answer(2_200_000L, RequestOutcome.CANCELLED, ORIGIN, null, null, null, null, null, null));
+                        new Answer(2_200_000L, RequestOutcome.CANCELLING, ORIGIN, null, null, null, null, null, null));
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
     }

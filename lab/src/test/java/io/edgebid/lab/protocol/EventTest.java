@@ -5,9 +5,12 @@ import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_LATENCY;
 import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_MEMORY;
 import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_UPLINK;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_CANCELLED;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_CANCELLING;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_COMPLETED;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_NOT_READY;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_PENDING;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_PLACED;
+import static io.edgebid.core.proto.EventKind.EVENT_KIND_READY;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_REFUSED;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_RESUMED;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_STARTED;
@@ -161,22 +164,29 @@ class EventTest extends AbstractProtocolTest {
     void restartOnAnotherMachineOfTheHostIsAnEvent() {
         city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSites(HOST).startCity();
         Answer answer = city.submitTask(ORIGIN, createTask(TASK));
+        awaitReady(TASK);
 
         city.getNode(HOST, answer.getMachine()).cutPower();
-        city.advanceMillis(5000);
+        city.advanceMillis(10_000);
 
         TaskView task = city.getTask(ORIGIN, TASK);
         assertThat(task.getMachine()).isNotEqualTo(answer.getMachine());
         assertThat(getHistory().getEventsList())
                 .map(Event::getKind)
-                .containsExactly(EVENT_KIND_PLACED, EVENT_KIND_STARTED, EVENT_KIND_STARTED);
+                .containsExactly(
+                        EVENT_KIND_PLACED,
+                        EVENT_KIND_STARTED,
+                        EVENT_KIND_READY,
+                        EVENT_KIND_NOT_READY,
+                        EVENT_KIND_STARTED,
+                        EVENT_KIND_READY);
         assertThat(listHistoryDetails().getLast())
                 .extracting(EventDetails::getSite, EventDetails::getMachine, EventDetails::getFencingToken)
                 .containsExactly(HOST, task.getMachine(), task.getFencingToken());
     }
 
     @Test
-    void moveWhoseHoldExpiresIsFollowedByAResumption() {
+    void moveWhoseHoldExpiresIsFollowedByAResumptionAndAnotherPlacement() {
         city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
         city.submitTask(ORIGIN, createTask(TASK));
         FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
@@ -187,8 +197,13 @@ class EventTest extends AbstractProtocolTest {
 
         assertThat(getHistory().getEventsList())
                 .map(Event::getKind)
-                .endsWith(EVENT_KIND_PLACED, EVENT_KIND_RESUMED, EVENT_KIND_STARTED);
-        assertThat(listHistoryDetails()).map(EventDetails::getSite).endsWith(HOST, ORIGIN, ORIGIN);
+                .endsWith(
+                        EVENT_KIND_RESUMED,
+                        EVENT_KIND_STARTED,
+                        EVENT_KIND_PLACED,
+                        EVENT_KIND_STARTED,
+                        EVENT_KIND_READY);
+        assertThat(listHistoryDetails()).map(EventDetails::getSite).endsWith(ORIGIN, ORIGIN, HOST, HOST, HOST);
     }
 
     @Test
@@ -198,6 +213,7 @@ class EventTest extends AbstractProtocolTest {
                 .addSite(HOST, 3, 0)
                 .startCity();
         city.submitTask(ORIGIN, createTask(TASK));
+        awaitReady(TASK);
 
         city.getNode(ORIGIN, 3).cutPower();
         city.advanceMillis(20_000);
@@ -208,10 +224,12 @@ class EventTest extends AbstractProtocolTest {
                 .containsExactly(
                         EVENT_KIND_PLACED,
                         EVENT_KIND_STARTED,
+                        EVENT_KIND_READY,
+                        EVENT_KIND_NOT_READY,
                         EVENT_KIND_PENDING,
                         EVENT_KIND_REFUSED,
                         EVENT_KIND_CANCELLED);
-        assertThat(listHistoryDetails().get(3).getMove().getCause()).isEqualTo(MoveCause.MOVE_CAUSE_RECOVERY);
+        assertThat(listHistoryDetails().get(5).getMove().getCause()).isEqualTo(MoveCause.MOVE_CAUSE_RECOVERY);
     }
 
     @Test
@@ -236,6 +254,7 @@ class EventTest extends AbstractProtocolTest {
     void uncommittedEventIsNeverPublished() {
         city = CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 4)).startCity();
         city.submitTask(ORIGIN, createTask(TASK));
+        awaitReady(TASK);
         EventCursor cursor = listAfter(FIRST).getEnd();
         SimulatedNode leader = city.getLeader(ORIGIN);
         CompletableFuture<ClientReply> reply = new CompletableFuture<>();
@@ -268,7 +287,7 @@ class EventTest extends AbstractProtocolTest {
         assertThat(after.getGap()).isEqualTo(EventGap.EVENT_GAP_NONE);
         assertThat(after.getEventsList())
                 .map(Event::getKind)
-                .containsExactly(EVENT_KIND_CANCELLED, EVENT_KIND_PLACED, EVENT_KIND_STARTED);
+                .containsExactly(EVENT_KIND_CANCELLING, EVENT_KIND_CANCELLED, EVENT_KIND_PLACED, EVENT_KIND_STARTED);
         assertThat(listAfter(FIRST).getEventsList().subList(0, 3)).isEqualTo(before.getEventsList());
     }
 

@@ -58,7 +58,7 @@ class HandoverTest extends AbstractProtocolTest {
 
     @ParameterizedTest
     @EnumSource
-    void taskResumesAtSourceIfHoldExpiresBeforeConfirm(HandoverForm form) {
+    void moveIsNegotiatedAgainIfHoldExpiresBeforeConfirm(HandoverForm form) {
         city = buildCity(form).startCity();
         city.submitTask(ORIGIN, createTask(TASK));
         FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
@@ -69,11 +69,12 @@ class HandoverTest extends AbstractProtocolTest {
         city.advanceMillis(1100);
         assertThat(city.listHolds(HOST)).isEmpty();
         confirms.deliverFrames();
-        city.advanceMillis(100);
+        city.advanceMillis(500);
 
-        assertRunningAt(TASK, ORIGIN);
-        assertExecutionSites(TASK, ORIGIN, ORIGIN);
-        assertCommittedTaskCount(HOST, 0);
+        assertRunningAt(TASK, HOST);
+        assertExecutionSites(TASK, ORIGIN, ORIGIN, HOST);
+        assertCommittedTaskCount(HOST, 1);
+        assertCommittedTaskCount(ORIGIN, 0);
     }
 
     @ParameterizedTest

@@ -82,8 +82,9 @@ class MakeRoomTest extends AbstractProtocolTest {
                 .addSite(createSiteWithOneWorker(HOST, 2))
                 .startCity();
         placeTasks(ORIGIN, "small", 2, ORIGIN);
+        // With a higher priority instead of a tighter limit, its claim would keep the evicted task from coming back.
         assertPlaced(
-                city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setPriority(9)), HOST);
+                city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setLatencyLimitMs(50)), HOST);
 
         city.partitionSites(HOST);
         city.advanceMillis(30_000);

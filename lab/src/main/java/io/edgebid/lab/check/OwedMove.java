@@ -1,0 +1,59 @@
+package io.edgebid.lab.check;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.scenario.WorkloadEvent.MoveRequest;
+import io.edgebid.lab.scenario.WorkloadEvent.Recall;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** An offload or a recall that was answered with {@code started: false}. Its origin owes the move until it has started. */
+record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
+    static List<OwedMove> listMoves(TaskTimeline task, long clockErrorUs) {
+        return task.requests().stream()
+                .filter(line -> line.event() instanceof MoveRequest
+                        && line.answer().isPlaced()
+                        && Boolean.FALSE.equals(line.answer().started()))
+                .map(line -> new OwedMove(task, line, clockErrorUs))
+                .toList();
+    }
+
+    /** Returns whether a start at {@code site} would complete the move. */
+    boolean isDestination(String site) {
+        return request.event() instanceof Recall recall
+                ? site.equals(recall.site())
+                : site.equals(request.answer().host())
+                        || task.findExecutionBefore(request.scheduledUs())
+                                .filter(source -> source.site().equals(site))
+                                .isEmpty();
+    }
+
+    boolean isComplete() {
+        return streamCompletions().findAny().isPresent();
+    }
+
+    /** Returns whether the origin may still owe the move during {@code execution}. It can miss a start that ends in a fault. */
+    boolean mayBeOwedDuring(Execution execution) {
+        return !isDestination(execution.site())
+                && streamCompletions()
+                        .noneMatch(completion -> completion.startUs() < execution.startUs()
+                                && completion.stopReason() == Reason.SUSPENDED);
+    }
+
+    private Stream<Execution> streamCompletions() {
+        return task.executions().stream()
+                .filter(execution ->
+                        execution.startUs() + clockErrorUs >= request.scheduledUs() && isDestination(execution.site()));
+    }
+
+    /** Returns whether a later request of the client may have replaced the move. */
+    boolean mayBeReplaced() {
+        return task.requests().stream()
+                .anyMatch(other -> other.event() instanceof MoveRequest
+                        && !other.equals(request)
+                        && !other.answer().isRefused()
+                        && requireNonNullElse(other.answer().answeredUs(), Interval.NEVER) > request.scheduledUs());
+    }
+}
