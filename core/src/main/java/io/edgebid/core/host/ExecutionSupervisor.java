@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
@@ -24,12 +25,9 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerReport;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Makes the workers run what the ledger has confirmed, and tells the origins.
@@ -39,10 +37,6 @@ import java.util.Set;
  */
 public final class ExecutionSupervisor {
     private static final long RESEND_INTERVAL = Timing.fromMillis(200);
-    /** An execution with less of its site lease left would only stop again. */
-    private static final long MIN_SITE_LEASE = Timing.fromMillis(500);
-    /** With more running or waiting tasks, a renewal carries a random sample of their states, which keeps it within a frame. */
-    private static final int STATES_PER_RENEWAL = 256;
 
     private final LeaderContext context;
     private final WorkerLeases workers;
@@ -50,9 +44,8 @@ public final class ExecutionSupervisor {
     private final ReservationTable reservations;
     private final RelocationHolds relocations;
     private final RestartBackoff backoff;
-    private final Map<Long, ExecutionStatus> progressByExecutionId = new HashMap<>();
-    /** Not durable: a later leader restarts what it finds stopped, and the origin asks again if it still needs to. */
-    private final Set<Long> suspendingExecutionIds = new HashSet<>();
+    private final ExecutionTable executions;
+    private final StatusReporter reporter;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
 
@@ -63,6 +56,8 @@ public final class ExecutionSupervisor {
         this.reservations = context.getLedger().getReservations();
         this.relocations = new RelocationHolds(context);
         this.backoff = new RestartBackoff(context);
+        this.executions = new ExecutionTable(context);
+        this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff);
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */
@@ -127,7 +122,7 @@ public final class ExecutionSupervisor {
     public void tick() {
         workers.tick();
         recoverLapsedMachines();
-        siteLeases.tick(this::describeForRenewal);
+        reporter.tick(executions.getStartedCount() + retryDueNanos.size());
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
             if (retryDueNanos.getOrDefault(holdId, Long.MAX_VALUE) <= context.getNowNanos()) {
                 retryDueNanos.remove(holdId);
@@ -158,6 +153,7 @@ public final class ExecutionSupervisor {
         } else {
             relocations.createHold(reservation, machine);
             instructWorker(reservation);
+            reportStatus(reservation);
         }
         return true;
     }
@@ -165,7 +161,7 @@ public final class ExecutionSupervisor {
     void suspend(Reservation reservation) {
         if (reservation.getExecutionId() == 0) {
             update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
-        } else if (suspendingExecutionIds.add(reservation.getExecutionId())) {
+        } else if (executions.startSuspension(reservation)) {
             instructWorker(reservation);
         }
     }
@@ -182,26 +178,24 @@ public final class ExecutionSupervisor {
             context.sendGone(reservation.getOrigin(), ReservationTable.toAttempt(reservation));
             return;
         }
-        boolean changed = !reservation.equals(reservations.findByHoldId(reservation.getHoldId()));
+        Reservation stored = requireNonNull(reservations.findByHoldId(reservation.getHoldId()));
+        boolean changed = !reservation.equals(stored);
         if (changed) {
             context.writeReservation(builder);
         }
         if (reservation.getExecutionId() != 0) {
             instructWorker(reservation);
-            return;
-        }
-        if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
             scheduleRetry(reservation);
         }
-        if (changed) {
+        boolean replaced = stored.getExecutionId() != 0 && stored.getExecutionId() != reservation.getExecutionId();
+        if (replaced || (changed && reservation.getExecutionId() == 0)) {
             reportStatus(reservation);
         }
     }
 
     void reportStatus(Reservation reservation) {
-        if (!ReservationTable.isHold(reservation)) {
-            context.send(reservation.getOrigin(), SiteMessage.newBuilder().setStatus(describe(reservation)));
-        }
+        reporter.reportStatus(reservation);
     }
 
     /** Gives a confirmed task a new execution, on another machine if need be, or returns it if its machine is dead. */
@@ -216,7 +210,7 @@ public final class ExecutionSupervisor {
                 || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
             reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
         } else if (workers.isAvailable(reservation.getMachine())
-                && hasSiteLease(reservation)
+                && SiteLeases.allowsStart(context, siteLeases, reservation)
                 && !backoff.isWaiting(reservation)) {
             reservation.setExecutionId(context.generateId()).setStartCount(reservation.getStartCount() + 1);
         }
@@ -233,21 +227,16 @@ public final class ExecutionSupervisor {
         return workers.isAvailable(machine) && workers.supportsModel(machine, spec);
     }
 
-    private boolean hasSiteLease(ReservationOrBuilder reservation) {
-        return context.isLocal(reservation.getOrigin())
-                || siteLeases.getExpiryNanos(siteLeases.getLeaseId(reservation))
-                        > context.getNowNanos() + MIN_SITE_LEASE;
-    }
-
     private void instructWorker(Reservation reservation) {
         long executionId = reservation.getExecutionId();
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
             workers.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
-        } else if (suspendingExecutionIds.contains(executionId) || relocations.isHolding(reservation)) {
+        } else if (executions.isSuspending(reservation) || relocations.isHolding(reservation)) {
             workers.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
-        } else if (progressByExecutionId.containsKey(executionId)) {
+        } else if (executions.findProgress(reservation) != null) {
             return;
-        } else if (workers.isAvailable(reservation.getMachine()) && hasSiteLease(reservation)) {
+        } else if (workers.isAvailable(reservation.getMachine())
+                && SiteLeases.allowsStart(context, siteLeases, reservation)) {
             Assignment.Builder assignment = Assignment.newBuilder()
                     .setExecutionId(executionId)
                     .setOrigin(reservation.getOrigin())
@@ -280,23 +269,17 @@ public final class ExecutionSupervisor {
     }
 
     private void recordProgress(Reservation reservation, ExecutionStatus status) {
-        ExecutionStatus previous = progressByExecutionId.get(status.getExecutionId());
-        if (previous != null
-                && previous.getCheckpoint().getElapsedMs()
-                        > status.getCheckpoint().getElapsedMs()) {
+        ExecutionProgress previous = executions.findProgress(reservation);
+        ExecutionProgress progress = previous == null ? ExecutionProgress.of(status) : previous.advance(status);
+        if (progress == null) {
             return;
         }
-        progressByExecutionId.put(status.getExecutionId(), status);
+        executions.putProgress(progress);
         if (Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())) {
             context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()));
             context.endTransaction();
         }
-        // Another origin learns of later phases with the next lease renewal.
-        if (previous == null
-                || !previous.getEndpoint().equals(status.getEndpoint())
-                || (previous.getPhase() != status.getPhase() && context.isLocal(reservation.getOrigin()))) {
-            reportStatus(reservation);
-        }
+        reporter.reportProgress(reservation, previous, status);
     }
 
     /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
@@ -304,9 +287,10 @@ public final class ExecutionSupervisor {
         Reservation.Builder ended = reservation.toBuilder().clearExecutionId();
         // Merging keeps the stored executor state if the status has none.
         ended.mergeCheckpoint(lastStatus.getCheckpoint());
-        progressByExecutionId.remove(reservation.getExecutionId());
+
         backoff.recordEnd(ended, lastStatus);
-        boolean suspending = suspendingExecutionIds.remove(reservation.getExecutionId());
+        boolean suspending = executions.isSuspending(reservation);
+        executions.removeExecution(reservation);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
             if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
                 ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);
@@ -326,9 +310,10 @@ public final class ExecutionSupervisor {
         for (int machine : machines) {
             for (Reservation reservation : reservations.listHostedOnMachine(machine)) {
                 if (reservation.getExecutionId() != 0) {
-                    ExecutionStatus progress = progressByExecutionId.getOrDefault(
-                            reservation.getExecutionId(), ExecutionStatus.getDefaultInstance());
-                    reportStatus(context.writeReservation(endExecution(reservation, progress)));
+                    ExecutionProgress progress = executions.findProgress(reservation);
+                    ExecutionStatus lastStatus =
+                            progress == null ? ExecutionStatus.getDefaultInstance() : progress.status();
+                    reportStatus(context.writeReservation(endExecution(reservation, lastStatus)));
                     retryDueNanos.put(reservation.getHoldId(), context.getNowNanos());
                     context.endTransaction();
                 }
@@ -339,23 +324,5 @@ public final class ExecutionSupervisor {
 
     private void scheduleRetry(Reservation reservation) {
         retryDueNanos.put(reservation.getHoldId(), context.getNowNanos() + RESEND_INTERVAL);
-    }
-
-    private PlacementStatus describe(Reservation reservation) {
-        return PlacementStatuses.describe(reservation, progressByExecutionId.get(reservation.getExecutionId()));
-    }
-
-    /** Adds a running task's stored state, from which its origin can continue if this whole site is lost. */
-    private PlacementStatus describeForRenewal(Reservation reservation) {
-        PlacementStatus status = describe(reservation);
-        ByteString state = reservation.getCheckpoint().getState();
-        int taskCount = progressByExecutionId.size() + retryDueNanos.size();
-        if (state.isEmpty()
-                || (taskCount > STATES_PER_RENEWAL && context.getRandom().nextInt(taskCount) >= STATES_PER_RENEWAL)) {
-            return status;
-        }
-        return status.toBuilder()
-                .setCheckpoint(status.getCheckpoint().toBuilder().setState(state))
-                .build();
     }
 }

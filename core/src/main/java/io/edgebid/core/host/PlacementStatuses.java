@@ -17,23 +17,28 @@ final class PlacementStatuses {
      * Omits the state of a task that continues here, since a renewal has room for only a sample of them.
      *
      * @param progress the latest status of the reservation's execution, if it is known to have started
+     * @param obstacle why the task produces no results whatever {@code progress} says, or empty
      */
-    static PlacementStatus describe(Reservation reservation, @Nullable ExecutionStatus progress) {
+    static PlacementStatus.Builder describe(
+            Reservation reservation, @Nullable ExecutionStatus progress, String obstacle) {
         PlacementStatus.Builder status = PlacementStatus.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(reservation))
                 .setEpoch(reservation.getEpoch())
-                .setMachine(reservation.getMachine());
+                .setMachine(reservation.getMachine())
+                .setNotReadyReason(obstacle);
         if (reservation.hasFailures()) {
             status.setFailures(reservation.getFailures());
         }
         if (progress != null) {
-            boolean ready = progress.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
+            boolean ready = obstacle.isEmpty() && progress.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
+            if (obstacle.isEmpty()) {
+                status.setNotReadyReason(progress.getNotReadyReason());
+            }
             return status.setPhase(
                             ready ? PlacementPhase.PLACEMENT_PHASE_READY : PlacementPhase.PLACEMENT_PHASE_STARTED)
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setEndpoint(progress.getEndpoint())
-                    .setCheckpoint(progress.getCheckpoint().toBuilder().clearState())
-                    .build();
+                    .setCheckpoint(progress.getCheckpoint().toBuilder().clearState());
         }
         PlacementPhase phase = switch (reservation.getState()) {
             case RESERVATION_STATE_CONFIRMED, RESERVATION_STATE_RELEASING -> PlacementPhase.PLACEMENT_PHASE_CONFIRMED;
@@ -50,6 +55,6 @@ final class PlacementStatuses {
         if (phase == PlacementPhase.PLACEMENT_PHASE_CONFIRMED) {
             status.getCheckpointBuilder().clearState();
         }
-        return status.build();
+        return status;
     }
 }

@@ -225,6 +225,11 @@ public final class WorkerLeases {
         return !isAvailable(machine) && context.getObservedAge(Timing.NEVER) > FIRST_REPORT_TIMEOUT;
     }
 
+    /** Returns whether the machine's tasks may have stopped. An instruction that is merely overdue is no evidence of that. */
+    public boolean isAbsent(int machine) {
+        return isSilent(machine) && !isPresent(sessionsByMachine.get(machine));
+    }
+
     /** Returns whether no process holds the lease of the machine's node. */
     public boolean isDead(int machine) {
         return context.getLedger().findWorker(sessionsByMachine.get(machine).node) == null;
@@ -307,10 +312,14 @@ public final class WorkerLeases {
         }
     }
 
-    private boolean isAvailable(Session session) {
+    private boolean isPresent(Session session) {
         return session.registered
                 && !session.shuttingDown
-                && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT
+                && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT;
+    }
+
+    private boolean isAvailable(Session session) {
+        return isPresent(session)
                 && (session.unansweredSinceNanos == Timing.NEVER
                         || context.getAge(session.unansweredSinceNanos) < INSTRUCTION_TIMEOUT);
     }

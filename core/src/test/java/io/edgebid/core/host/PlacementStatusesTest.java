@@ -22,9 +22,10 @@ class PlacementStatusesTest {
                 .setState(ReservationState.RESERVATION_STATE_SUSPENDED)
                 .build();
 
-        assertThat(PlacementStatuses.describe(waiting, null).getCheckpoint().getState())
+        assertThat(PlacementStatuses.describe(waiting, null, "").getCheckpoint().getState())
                 .isEmpty();
-        assertThat(PlacementStatuses.describe(suspended, null).getCheckpoint()).isEqualTo(stored);
+        assertThat(PlacementStatuses.describe(suspended, null, "").getCheckpoint())
+                .isEqualTo(stored);
     }
 
     @Test
@@ -36,7 +37,7 @@ class PlacementStatusesTest {
         Reservation reservation =
                 Reservation.newBuilder().setEpoch(1).setStartCount(1).build();
 
-        assertThat(PlacementStatuses.describe(reservation, progress).getCheckpoint())
+        assertThat(PlacementStatuses.describe(reservation, progress, "").getCheckpoint())
                 .isEqualTo(elapsed);
     }
 }

@@ -4,16 +4,21 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
+import io.edgebid.node.executor.FaultInjector;
+import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.platform.EventLoop;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
-/** Makes a node's simulated executions behave as real processes: slow to stop, and only of some models. */
+/** Makes a node's simulated executions behave as real processes: slow to stop, limited, and liable to fail. */
 public final class ProcessModel {
     private long maxStopNanos;
     private List<String> models = List.of();
+    private FaultInjector faults = (_, _) -> Fault.NONE;
+    private int maxExecutionCount;
+    private int maxSlotsPerExecution;
 
     /** Each execution that starts from now on takes a random time below {@code maxStopNanos} to stop. */
     public void setMaxStopNanos(long maxStopNanos) {
@@ -24,12 +29,34 @@ public final class ProcessModel {
         this.models = models;
     }
 
+    /** Applies to each execution that starts from now on. */
+    public void setFaults(FaultInjector faults) {
+        this.faults = faults;
+    }
+
+    /** Sets the limits that the node reports. 0 is no limit. */
+    public void setLimits(int maxExecutionCount, int maxSlotsPerExecution) {
+        this.maxExecutionCount = maxExecutionCount;
+        this.maxSlotsPerExecution = maxSlotsPerExecution;
+    }
+
     TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
-        SimulatedExecutor executor = new SimulatedExecutor();
+        SimulatedExecutor executor =
+                new SimulatedExecutor((assignment, slots) -> faults.chooseFault(assignment, slots));
         return new TaskExecutor() {
             @Override
             public List<String> listModels() {
                 return models;
+            }
+
+            @Override
+            public int getMaxExecutionCount() {
+                return maxExecutionCount;
+            }
+
+            @Override
+            public int getMaxSlotsPerExecution() {
+                return maxSlotsPerExecution;
             }
 
             @Override

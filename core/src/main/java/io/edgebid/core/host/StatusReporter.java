@@ -1,0 +1,121 @@
+package io.edgebid.core.host;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseHolder;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.SiteMessage;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tells origins about their tasks, and why one produces no results. */
+final class StatusReporter {
+    /** With more running or waiting tasks, a renewal carries a random sample of their states, which keeps it within a frame. */
+    private static final int STATES_PER_RENEWAL = 256;
+
+    private final LeaderContext context;
+    private final WorkerLeases workers;
+    private final SiteLeaseHolder siteLeases;
+    private final ExecutionTable executions;
+    private final RelocationHolds relocations;
+    private final RestartBackoff backoff;
+    private final ReservationTable reservations;
+    private final Set<Integer> absentMachines = new HashSet<>();
+
+    StatusReporter(
+            LeaderContext context,
+            WorkerLeases workers,
+            SiteLeaseHolder siteLeases,
+            ExecutionTable executions,
+            RelocationHolds relocations,
+            RestartBackoff backoff) {
+        this.context = context;
+        this.workers = workers;
+        this.siteLeases = siteLeases;
+        this.executions = executions;
+        this.relocations = relocations;
+        this.backoff = backoff;
+        this.reservations = context.getLedger().getReservations();
+    }
+
+    void reportStatus(Reservation reservation) {
+        if (!ReservationTable.isHold(reservation)) {
+            context.send(reservation.getOrigin(), SiteMessage.newBuilder().setStatus(describe(reservation)));
+        }
+    }
+
+    /** Reports a change of the execution at once, except that another origin learns of first readiness with a renewal. */
+    void reportProgress(Reservation reservation, @Nullable ExecutionProgress previous, ExecutionStatus status) {
+        if (previous != null && previous.status().getRevision() == status.getRevision()) {
+            return;
+        }
+        if (previous == null
+                || previous.hasBeenReady()
+                || context.isLocal(reservation.getOrigin())
+                || !previous.status().getEndpoint().equals(status.getEndpoint())
+                || !previous.status().getCheckpointError().equals(status.getCheckpointError())) {
+            reportStatus(reservation);
+        }
+    }
+
+    /** Reports the tasks of each machine that has stopped or resumed reporting, and renews the site leases. */
+    void tick(int taskCount) {
+        for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
+            if (workers.isAbsent(machine) ? absentMachines.add(machine) : absentMachines.remove(machine)) {
+                reservations.listHostedOnMachine(machine).stream()
+                        .filter(reservation -> reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED)
+                        .forEach(this::reportStatus);
+            }
+        }
+        siteLeases.tick(reservation -> describeForRenewal(reservation, taskCount));
+    }
+
+    private PlacementStatus.Builder describe(Reservation reservation) {
+        ExecutionProgress progress = executions.findProgress(reservation);
+        String obstacle = findObstacle(reservation, progress != null);
+        return PlacementStatuses.describe(reservation, progress == null ? null : progress.status(), obstacle)
+                .setProgressUnknown(progress == null && obstacle.isEmpty() && executions.isInherited(reservation));
+    }
+
+    /** Returns why the task produces no results whatever its execution last reported, or an empty string. */
+    private String findObstacle(Reservation reservation, boolean started) {
+        if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED) {
+            return "";
+        }
+        // Not the current absence: its end would go unreported if it began and ended between two ticks.
+        if (absentMachines.contains(reservation.getMachine())) {
+            return "machine %d of site %s is silent or shutting down"
+                    .formatted(reservation.getMachine(), context.getSiteId());
+        }
+        if (executions.isSuspending(reservation) || relocations.isHolding(reservation)) {
+            return "it is stopping in order to move";
+        }
+        if (started || executions.isInherited(reservation)) {
+            return "";
+        }
+        if (backoff.isWaiting(reservation)) {
+            return "it is waiting to restart after a failure";
+        }
+        if (!SiteLeases.allowsStart(context, siteLeases, reservation)) {
+            return "site %s is waiting for a lease from the origin".formatted(context.getSiteId());
+        }
+        return reservation.getExecutionId() == 0 ? "it is waiting to restart" : "";
+    }
+
+    /** Adds a running task's stored state, from which its origin can continue if this whole site is lost. */
+    private PlacementStatus describeForRenewal(Reservation reservation, int taskCount) {
+        PlacementStatus.Builder status = describe(reservation);
+        ByteString state = reservation.getCheckpoint().getState();
+        if (!state.isEmpty()
+                && (taskCount <= STATES_PER_RENEWAL || context.getRandom().nextInt(taskCount) < STATES_PER_RENEWAL)) {
+            status.getCheckpointBuilder().setState(state);
+        }
+        return status.build();
+    }
+}
