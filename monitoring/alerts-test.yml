@@ -163,3 +163,67 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, node: "0", severity: warning}
             exp_annotations: {summary: "Node a/0 refused its new files; /v1/node has the cause."}
+
+  # The surplus execution of site b belongs to a task that hangs while it starts.
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_tasks{site="b",state="placed"}', values: 4x9}
+      - {series: 'edgebid_site_failing_tasks{site="b"}', values: 1x9}
+      - {series: 'edgebid_executions{site="b",origin="b"}', values: 5x9}
+    alert_rule_test:
+      - {alertname: EdgebidDuplicateExecutions, eval_time: 8m, exp_alerts: []}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_failing_tasks{site="a"}', values: 1 0 1 1 0 1 0 1 0}
+      - {series: 'edgebid_site_failing_tasks{site="b"}', values: 0 0 0 0 1 0 0 0 0}
+    alert_rule_test:
+      - alertname: EdgebidTasksFailing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations: {summary: "Executions of tasks of site a keep failing."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_quarantined_machines{site="a"}', values: 0 1 1 1}
+      - {series: 'edgebid_site_quarantined_machines{site="b"}', values: 0 0 0 1}
+    alert_rule_test:
+      - alertname: EdgebidMachinesQuarantined
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations: {summary: "Site a has quarantined machines, on which executions fail."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_quarantined_slots{site="a"}', values: 0 1 1 1}
+      - {series: 'edgebid_site_quarantined_slots{site="b"}', values: 0 0 0 1}
+    alert_rule_test:
+      - alertname: EdgebidSlotsQuarantined
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations: {summary: "Site a has quarantined accelerator slots, on which executions fail."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_unreachable_tasks{site="a"}', values: 0 1 1 1}
+      - {series: 'edgebid_site_unreachable_tasks{site="b"}', values: 0 0 0 1}
+    alert_rule_test:
+      - alertname: EdgebidHostsUnreachable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations: {summary: "Site a cannot reach the host of some of its tasks."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_delayed_moves{site="a"}', values: 0 1 1 1}
+      - {series: 'edgebid_site_delayed_moves{site="b"}', values: 0 0 0 1}
+    alert_rule_test:
+      - alertname: EdgebidMovesDelayed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations: {summary: "A fault is delaying moves that site a has acknowledged."}

@@ -1,18 +1,59 @@
 # Prometheus alert rules for a city. They assume job names that start with edgebid, and a scrape interval of at most 30 s.
 groups:
-  - name: edgebid-promises
+  # One group, so that each rule sees what those above it have just recorded.
+  - name: edgebid
     rules:
+      # A failed scrape ends a node's series, which would resolve their alerts just when the fault gets worse. So these
+      # rules carry the last values forward, with the metric in the label "name". Each reads its own result, so the
+      # window of 1h limits only how long Prometheus itself may be down.
+
+      # A node's values last until its target is scraped again or leaves the configuration.
+      - record: edgebid:node:last
+        expr: |
+          max by (job, instance, site, node, name) (label_replace(
+              {__name__=~"edgebid_(leader|ready|config_refused|certificate_expiry_timestamp_seconds)"},
+              "name", "$1", "__name__", "(.*)"))
+            or (last_over_time(edgebid:node:last[1h])
+              unless on (job, instance) (last_over_time(up{job=~"edgebid.*"}[2h]) unless up == 0))
+
+      # The job's name stands in for a site none of whose nodes has been scraped.
+      - record: edgebid:site:known
+        expr: |
+          group by (site) (edgebid:node:last or label_replace(
+            up{job=~"edgebid-.+"} unless on (job) edgebid:node:last, "site", "$1", "job", "edgebid-(.+)"))
+
+      - record: edgebid:site:leaderless
+        expr: edgebid:site:known unless on (site) edgebid_leader == 1
+
+      # A site's values last until a leader reports again.
+      - record: edgebid:site:last
+        expr: |
+          max by (site, name, resource, state) (
+              label_replace({__name__=~"edgebid_(site_.+)"}, "name", "$1", "__name__", "(.*)"))
+            or (last_over_time(edgebid:site:last[1h]) and on (site) edgebid:site:known)
+
+      - record: edgebid:site_ledger_index:max
+        expr: |
+          max by (site) (edgebid_site_ledger_index
+            or (last_over_time(edgebid:site_ledger_index:max[1h]) and on (site) edgebid:site:last))
+
       - alert: EdgebidOvercommitted
-        expr: max by (site, resource) (edgebid_site_max_reserved_ratio) > 1
+        expr: max by (site, resource) (edgebid:site:last{name="edgebid_site_max_reserved_ratio"}) > 1
         labels: {severity: critical, promise: P1}
         annotations:
           summary: "Site {{ $labels.site }} or one of its machines has reserved more {{ $labels.resource }} than it declares."
 
       # Nodes are scraped at different moments, so a moving task can be counted twice. The windows discard that.
+      # A failing task is pending, but may have an execution. Old counts would raise false alerts, so without a leader
+      # the alert only keeps its state.
       - alert: EdgebidDuplicateExecutions
         expr: |
           label_replace(min_over_time(sum by (origin) (edgebid_executions)[2m:15s]), "site", "$1", "origin", "(.*)")
-            > on (site) max by (site) (max_over_time(edgebid_site_tasks{state="placed"}[3m]))
+            > on (site) sum by (site) (
+              max by (site, state) (max_over_time(edgebid_site_tasks{state="placed"}[3m]))
+                or max by (site) (max_over_time(edgebid_site_failing_tasks[3m])))
+            or on (site) (edgebid:site:leaderless
+              and on (site) ALERTS{alertname="EdgebidDuplicateExecutions", alertstate="firing"})
         for: 1m
         labels: {severity: critical, promise: P2}
         annotations:
@@ -20,17 +61,17 @@ groups:
 
       - alert: EdgebidTasksNotRunning
         expr: |
-          min_over_time(sum by (site) (max by (site, state) (edgebid_site_tasks))[2m:15s])
+          min_over_time(sum by (site) (edgebid:site:last{name="edgebid_site_tasks"})[2m:15s])
             > on (site) (
               label_replace(max_over_time(sum by (origin) (edgebid_executions)[2m:15s]), "site", "$1", "origin", "(.*)")
-                or on (site) 0 * max by (site) (edgebid_site_tasks))
+                or on (site) 0 * max by (site) (edgebid:site:last{name="edgebid_site_tasks"}))
         for: 1m
         labels: {severity: warning, promise: P2}
         annotations:
           summary: "Some tasks of site {{ $labels.site }} run nowhere."
 
       - alert: EdgebidLedgerRolledBack
-        expr: max by (site) (edgebid_site_ledger_index) < max by (site) (max_over_time(edgebid_site_ledger_index[1h]))
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_ledger_index"}) < edgebid:site_ledger_index:max
         labels: {severity: critical, promise: P3}
         annotations:
           summary: "The ledger of site {{ $labels.site }} lacks changes that it had committed."
@@ -50,23 +91,20 @@ groups:
           summary: "A node of site {{ $labels.site }} got no answer from its leader to a placement request."
 
       - alert: EdgebidHoldOverdue
-        expr: max by (site) (edgebid_site_oldest_hold_age_seconds) > 3
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_oldest_hold_age_seconds"}) > 3
         labels: {severity: critical, promise: P5}
         annotations:
           summary: "Site {{ $labels.site }} has an unconfirmed hold that is older than 3 s."
 
-  - name: edgebid-availability
-    rules:
       - alert: EdgebidSiteWithoutLeader
-        expr: |
-          group by (site) (last_over_time(edgebid_leader[1h])) unless on (site) edgebid_leader == 1
+        expr: edgebid:site:leaderless
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} has no leader, so it places and runs nothing."
 
       - alert: EdgebidFaultToleranceLost
-        expr: max by (site) (edgebid_site_failure_tolerance) < 1
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_failure_tolerance"}) < 1
         for: 1m
         labels: {severity: critical, promise: P3}
         annotations:
@@ -80,21 +118,59 @@ groups:
           summary: "{{ $labels.instance }} cannot be scraped."
 
       - alert: EdgebidNodeNotReady
-        expr: max by (site, node) (edgebid_ready) == 0
+        expr: max by (site, node) (edgebid:node:last{name="edgebid_ready"}) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.site }}/{{ $labels.node }} is not ready; /readyz has the reason."
 
       - alert: EdgebidCertificateExpiring
-        expr: min by (site, node) (edgebid_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        expr: |
+          min by (site, node) (edgebid:node:last{name="edgebid_certificate_expiry_timestamp_seconds"})
+            - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.site }}/{{ $labels.node }}, or its authority's, expires within 30 days."
 
       - alert: EdgebidConfigRefused
-        expr: max by (site, node) (edgebid_config_refused) == 1
+        expr: max by (site, node) (edgebid:node:last{name="edgebid_config_refused"}) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.site }}/{{ $labels.node }} refused its new files; /v1/node has the cause."
+
+      # The window bridges the moments in which a task in a crash loop is ready.
+      - alert: EdgebidTasksFailing
+        expr: max by (site) (max_over_time(edgebid:site:last{name="edgebid_site_failing_tasks"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Executions of tasks of site {{ $labels.site }} keep failing."
+
+      - alert: EdgebidMachinesQuarantined
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_quarantined_machines"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has quarantined machines, on which executions fail."
+
+      - alert: EdgebidSlotsQuarantined
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_quarantined_slots"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has quarantined accelerator slots, on which executions fail."
+
+      - alert: EdgebidHostsUnreachable
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_unreachable_tasks"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} cannot reach the host of some of its tasks."
+
+      - alert: EdgebidMovesDelayed
+        expr: max by (site) (edgebid:site:last{name="edgebid_site_delayed_moves"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A fault is delaying moves that site {{ $labels.site }} has acknowledged."

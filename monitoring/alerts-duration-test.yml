@@ -1,0 +1,83 @@
+# Run by "promtool test rules". An alert must last as long as its fault, and no longer.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a site with every fault cannot be scraped from 10m to 4h, and then is healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid-a",instance="a0"}', values: 1x9 0x229 1x20}
+      - {series: 'edgebid_leader{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 1x20}
+      - {series: 'edgebid_ready{job="edgebid-a",instance="a0",site="a",node="0"}', values: 0x9 stale _x229 1x20}
+      - {series: 'edgebid_config_refused{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
+      - {series: 'edgebid_certificate_expiry_timestamp_seconds{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1000x9 stale _x229 9000000x20}
+      - {series: 'edgebid_site_max_reserved_ratio{job="edgebid-a",instance="a0",site="a",node="0",resource="memory"}', values: 1.25x9 stale _x229 1x20}
+      - {series: 'edgebid_site_oldest_hold_age_seconds{job="edgebid-a",instance="a0",site="a",node="0"}', values: 4x9 stale _x229 0x20}
+      - {series: 'edgebid_site_failure_tolerance{job="edgebid-a",instance="a0",site="a",node="0"}', values: 0x9 stale _x229 1x20}
+      - {series: 'edgebid_site_tasks{job="edgebid-a",instance="a0",site="a",node="0",state="placed"}', values: 2x9 stale _x229 2x20}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a"}', values: 9x9 stale _x229 2x20}
+      - {series: 'edgebid_site_failing_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
+      - {series: 'edgebid_site_quarantined_machines{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
+      - {series: 'edgebid_site_quarantined_slots{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
+      - {series: 'edgebid_site_unreachable_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
+      - {series: 'edgebid_site_delayed_moves{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
+      - {series: 'edgebid_site_ledger_index{job="edgebid-a",instance="a0",site="a",node="0"}', values: 100 90x8 stale _x229 100x20}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3h55m
+        exp_samples:
+          - {labels: '{alertname="EdgebidCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="EdgebidConfigRefused"}', value: 1}
+          - {labels: '{alertname="EdgebidDuplicateExecutions"}', value: 1}
+          - {labels: '{alertname="EdgebidFaultToleranceLost"}', value: 1}
+          - {labels: '{alertname="EdgebidHoldOverdue"}', value: 1}
+          - {labels: '{alertname="EdgebidHostsUnreachable"}', value: 1}
+          - {labels: '{alertname="EdgebidLedgerRolledBack"}', value: 1}
+          - {labels: '{alertname="EdgebidMachinesQuarantined"}', value: 1}
+          - {labels: '{alertname="EdgebidMovesDelayed"}', value: 1}
+          - {labels: '{alertname="EdgebidNodeDown"}', value: 1}
+          - {labels: '{alertname="EdgebidNodeNotReady"}', value: 1}
+          - {labels: '{alertname="EdgebidOvercommitted"}', value: 1}
+          - {labels: '{alertname="EdgebidSiteWithoutLeader"}', value: 1}
+          - {labels: '{alertname="EdgebidSlotsQuarantined"}', value: 1}
+          - {labels: '{alertname="EdgebidTasksFailing"}', value: 1}
+          - {labels: '{alertname="EdgebidTasksNotRunning"}', value: 1}
+      - {expr: ALERTS, eval_time: 4h10m, exp_samples: []}
+      # None resolved in between.
+      - expr: min(count_over_time(ALERTS{alertstate="firing"}[209m30s]))
+        eval_time: 3h55m
+        exp_samples: [{labels: '{}', value: 210}]
+
+  - name: a dead site leaves the configuration at 2h
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid",instance="a0"}', values: 1 0x118 stale}
+      - {series: 'edgebid_leader{job="edgebid",instance="a0",site="a",node="0"}', values: 1 stale}
+      - {series: 'edgebid_site_failure_tolerance{job="edgebid",instance="a0",site="a",node="0"}', values: 0 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{site="a"})', eval_time: 1h59m, exp_samples: [{labels: '{}', value: 2}]}
+      - {expr: 'count_over_time(ALERTS[3h])', eval_time: 5h2m, exp_samples: []}
+
+  - name: a site has never been scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid-a",instance="a0"}', values: 0x9}
+      - {series: 'up{job="edgebid-other-name",instance="b0"}', values: 1x9}
+      - {series: 'up{job="edgebid-other-name",instance="b1"}', values: 0x9}
+      - {series: 'edgebid_leader{job="edgebid-other-name",instance="b0",site="b",node="0"}', values: 1x9}
+    alert_rule_test:
+      - alertname: EdgebidSiteWithoutLeader
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {site: a, severity: critical}
+            exp_annotations: {summary: "Site a has no leader, so it places and runs nothing."}
+
+  - name: a ledger stays behind what it had committed
+    interval: 1m
+    input_series:
+      - {series: 'edgebid_site_ledger_index{site="a",node="0"}', values: 100 90x180}
+    alert_rule_test:
+      - alertname: EdgebidLedgerRolledBack
+        eval_time: 3h
+        exp_alerts:
+          - exp_labels: {site: a, severity: critical, promise: P3}
+            exp_annotations: {summary: "The ledger of site a lacks changes that it had committed."}
