@@ -1,0 +1,56 @@
+# What `placed`, `cancelled` and `ready` mean
+
+## The problem
+
+Used from outside, release 0.1.0 kept its safety promises and still said things that were not true:
+
+- An origin was cut off for 30 s during 60 offloads. Four were answered `placed`, ran nowhere, and then resumed at their source for good.
+- A cancel at an origin that was cut off answered `cancelled`, and the task worked for 40 s more, because the witnesses renewed its lease.
+- The same origin showed `running, ready` for the whole cut.
+- Tasks in a crash loop were listed as `pending` while `pending_task_count` was 0.
+
+The checker had passed all of these. It excused the first two by design, and reads no statuses. The last two had one cause: a status was
+assembled from the ledger and the leader's memory of the last report, while counts and events came from the ledger alone.
+
+## An acknowledged move
+
+After the decision the source is suspended and a confirm is in flight. An origin that is then cut off cannot know whether the confirm arrived.
+
+| Option | Verdict |
+|---|---|
+| Answer `unknown` | Breaks the 2 s promise for an origin that has a quorum |
+| Refuse, and resume at the source | Two executions if the confirm did arrive |
+| Let an awarded hold live until the origin returns | Breaks the 3 s limit on holds, and one partition would freeze capacity all over the city |
+| Keep the source suspended after the heal, and negotiate from there | One start fewer, but the task is dark for as long as no site has room |
+| **Resume at the source, and record that the move is owed** | Chosen |
+
+The record is written only with an answer that says `started: false`, so a burst without faults writes nothing more. It is cleared by a
+*start* at a destination, not by a confirm. My first sketch cleared it at the confirm, which misses a sibling: the winner confirms, its machine turns out to be
+dead, the task is returned, and recovery puts it on the origin that it was asked to leave. A recall has the same hole in the other direction.
+`OwedMoveTest` has both. The checker has a new rule, `move_dropped`.
+
+The retries reuse the loop for pending tasks. They keep their cause, `offload` or `recall`, so "was this requested?" could no longer be read from the cause:
+without a separate flag, every retry would have recorded a `refused` event.
+
+## A cancel
+
+The ledger already kept a cancelled task's placement until the host acknowledged the release, so `cancelling` is only a view of that and needed no
+migration. The checker's exception for a `cancelled` answer that names a host is gone.
+
+Stopping through the witnesses had two designs. Witnesses could store cancelled attempts and attach them to their grants, which needs durable, bounded
+state at a third site. Or they relay the release and its acknowledgement without storing anything, and the origin's resend loop supplies the reliability. I chose
+the relay. The first version failed its test: it relayed only to a *silent* host, and a release did not count as a message that expects a
+reply, so the host became silent only at the next probe, up to 2 s later. Now a cancel over a cut link is answered `cancelled` within its 1.2 s.
+
+## A status
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Keep readiness in the leader's memory, and emit events from there | No write | A failover repeats or loses events, shows every task as not ready for a second, and forgets since when a host is unreachable |
+| **Store it in the task's row, and derive status, counts and events from the row** | One row and one event when a task becomes ready | Chosen. They cannot disagree, since there is one source |
+
+Readiness can now go back, so the order of statuses matters. A sequence number in each status would have cost 8 bytes for every task in every renewal. Envelopes
+already carry their sender's clock, so the origin ignores readiness from an envelope that was overtaken; the next renewal repairs it within 1 s.
+
+A link that loses only the origin's messages made the first design flap: each renewal from the host cleared the mark, and the next tick set it again.
+Readiness is now taken only while messages pass in both directions.
