@@ -9,6 +9,7 @@
   <description>Negotiated placement of inference tasks across edge sites.</description>
 
   <modules>
+    <module>testing</module>
     <module>core</module>
     <module>api</module>
     <module>node</module>
@@ -66,6 +67,19 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
+        <groupId>io.edgebid</groupId>
+        <artifactId>edgebid-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.junit</groupId>
+        <artifactId>junit-bom</artifactId>
+        <version>6.1.3</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
         <version>4.2.21.Final</version>
@@ -108,7 +122,6 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
       <scope>test</scope>
     </dependency>
     <dependency>

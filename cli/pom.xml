@@ -42,6 +42,10 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.edgebid</groupId>
+      <artifactId>edgebid-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <!-- Plain jars on a fixed class path, as a JDK AOT cache requires: target/edgebid.jar and target/lib. -->

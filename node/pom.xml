@@ -69,6 +69,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.edgebid</groupId>
+      <artifactId>edgebid-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,14 +1,10 @@
 package io.edgebid.cli;
 
+import static io.edgebid.testing.Prerequisites.requireProgram;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.net.URI;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -18,7 +14,7 @@ import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
-/** A headless Chromium. Without one a test is skipped, or fails if the variable CI is set. */
+/** A headless Chromium. */
 final class Browser implements AutoCloseable {
     /** Adds an element to any page that parses it as markup, whether in text or in an attribute. */
     static final String MARKUP = "\"'><img src=x onerror=alert(1)>&amp;";
@@ -27,7 +23,7 @@ final class Browser implements AutoCloseable {
 
     Browser() {
         ChromeOptions options = new ChromeOptions()
-                .setBinary(findExecutable("chromium", "chromium-browser", "google-chrome"))
+                .setBinary(requireProgram("chromium", "chromium-browser", "google-chrome"))
                 .addArguments(
                         "--headless",
                         "--window-size=1440,1000",
@@ -42,20 +38,9 @@ final class Browser implements AutoCloseable {
         }
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
-                        .usingDriverExecutable(findExecutable("chromedriver"))
+                        .usingDriverExecutable(requireProgram("chromedriver"))
                         .build(),
                 options);
-    }
-
-    private static File findExecutable(String... names) {
-        Optional<File> executable = Pattern.compile(File.pathSeparator)
-                .splitAsStream(System.getenv("PATH"))
-                .flatMap(directory -> Stream.of(names).map(name -> new File(directory, name)))
-                .filter(File::canExecute)
-                .findFirst();
-        String message = "browser tests need " + names[0] + " on PATH";
-        assumeTrue(executable.isPresent() || System.getenv("CI") != null, message);
-        return executable.orElseThrow(() -> new AssertionError(message));
     }
 
     void openPage(URI url) {

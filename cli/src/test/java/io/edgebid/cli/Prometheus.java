@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.api.json.Json;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Writer;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** A Prometheus server that scrapes a city and evaluates the project's alert rules. */
 final class Prometheus implements AutoCloseable {
@@ -58,12 +56,6 @@ final class Prometheus implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start();
-    }
-
-    static boolean isInstalled() {
-        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(directory -> Stream.of("prometheus", "promtool")
-                        .allMatch(name -> Files.isExecutable(Path.of(directory, name))));
     }
 
     static void checkMetrics(String metrics) throws IOException, InterruptedException {

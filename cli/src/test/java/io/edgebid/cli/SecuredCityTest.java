@@ -1,11 +1,11 @@
 package io.edgebid.cli;
 
 import static io.edgebid.cli.CommandProcesses.waitUntil;
+import static io.edgebid.testing.Prerequisites.requireProgram;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgebid.api.Outcome;
@@ -156,7 +156,8 @@ class SecuredCityTest {
 
     @Test
     void isScrapedByPrometheusOverTlsWithAReadOnlyToken(@TempDir Path directory) throws Exception {
-        assumeTrue(Prometheus.isInstalled() || System.getenv("CI") != null, "prometheus and promtool must be on PATH");
+        requireProgram("prometheus");
+        requireProgram("promtool");
         for (URI url : reader.nodeUrls()) {
             String response =
                     sendRequest(url, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer " + reader.token() + "\r\n\r\n");
