@@ -3,6 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.origin.RequestTable;
@@ -92,6 +93,7 @@ final class RequestHandler {
         OpenRequest open = OpenRequest.newBuilder()
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setFingerprint(computeFingerprint(request))
+                .setRequestClass(RequestClasses.classifyRequest(request))
                 .build();
         if (requests.open(open, caller)) {
             operation.accept(open);

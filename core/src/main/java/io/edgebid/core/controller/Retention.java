@@ -2,24 +2,34 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.OutcomeRemoval;
+import io.edgebid.core.proto.RequestClass;
 
-/** Removes stored answers and ended tasks once they are older than {@link Timing#RETENTION}. */
+/** Removes stored answers and ended tasks once they are older than {@link Timing#RETENTION}, or displaced. */
 final class Retention {
+    /** Each takes a record, and after an outage all of them can be due at once. */
+    private static final int MAX_TASK_REMOVAL_COUNT = 2000;
+
     private Retention() {}
 
     static void removeExpiredRows(LeaderContext context) {
         long cutoffNanos = context.getNowNanos() - Timing.RETENTION;
-        int outcomeCount = context.getLedger().getOutcomes().countStoredBefore(cutoffNanos);
-        if (outcomeCount > 0) {
-            context.write(LedgerRecord.newBuilder().setRemoveOldestOutcomeCount(outcomeCount));
+        for (RequestClass requestClass : RequestClasses.ALL) {
+            int outcomeCount = context.getLedger().getOutcomes().countRemovable(requestClass, cutoffNanos);
+            if (outcomeCount > 0) {
+                context.write(LedgerRecord.newBuilder()
+                        .setRemoveOldestOutcomes(OutcomeRemoval.newBuilder()
+                                .setRequestClass(requestClass)
+                                .setCount(outcomeCount)));
+            }
         }
         TaskTable tasks = context.getLedger().getTasks();
-        for (String taskId = tasks.findReleasedBefore(cutoffNanos);
-                taskId != null;
-                taskId = tasks.findReleasedBefore(cutoffNanos)) {
-            context.write(LedgerRecord.newBuilder().setRemoveTaskId(taskId));
+        int taskCount = Math.min(tasks.countRemovable(cutoffNanos), MAX_TASK_REMOVAL_COUNT);
+        for (int index = 0; index < taskCount; index++) {
+            context.write(LedgerRecord.newBuilder().setRemoveTaskId(tasks.getOldestReleasedId()));
             context.endTransaction();
         }
     }

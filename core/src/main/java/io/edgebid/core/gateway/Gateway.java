@@ -1,6 +1,8 @@
 package io.edgebid.core.gateway;
 
+import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
@@ -8,6 +10,7 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ForwardedReply;
 import io.edgebid.core.proto.ForwardedRequest;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.ShedResult;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +23,9 @@ public final class Gateway {
     /** How often {@link #tick} must be called while {@link #hasOpenCalls} is true. */
     public static final long TICK_INTERVAL = Timing.fromMillis(25);
 
+    /** For each class. A connection has one open call, so in practice only the offloads of sheds reach it. */
     private static final int MAX_OPEN_CALL_COUNT = 20_000;
+
     private static final long RESEND_INTERVAL = Timing.fromMillis(400);
 
     private static final class Call {
@@ -44,6 +49,7 @@ public final class Gateway {
 
     private final Consumer<ForwardedRequest> leaderSender;
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
+    private final int[] openCountsByClass = new int[RequestClasses.ALL.size()];
     private long lastCallId;
     private long leaderContactNanos = Timing.NEVER;
 
@@ -58,17 +64,19 @@ public final class Gateway {
     }
 
     public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply, long nowNanos) {
-        if (callsById.size() >= MAX_OPEN_CALL_COUNT) {
+        RequestClass requestClass = RequestClasses.classifyRequest(request);
+        if (openCountsByClass[requestClass.getNumber()] >= MAX_OPEN_CALL_COUNT) {
             onReply.accept(Replies.createError(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
-                    "this node is at its limit of " + MAX_OPEN_CALL_COUNT + " open requests"));
+                    "this node is at its limit of %d open requests for %s"
+                            .formatted(MAX_OPEN_CALL_COUNT, RequestClasses.describeClass(requestClass))));
             return;
         }
+        openCountsByClass[requestClass.getNumber()]++;
         lastCallId++;
-        // Clients' keys are printable, so the line feed keeps generated keys apart from them.
         ClientRequest keyed = request.getIdempotencyKey().isEmpty()
                 ? request.toBuilder()
-                        .setIdempotencyKey("\n" + Long.toHexString(lastCallId))
+                        .setIdempotencyKey(IdempotencyKeys.generateKey(lastCallId))
                         .build()
                 : request;
         // Even an overdue retry gets time to fetch its stored answer.
@@ -79,10 +87,11 @@ public final class Gateway {
     }
 
     public void handleReply(ForwardedReply forwarded, long nowNanos) {
-        Call call = callsById.remove(forwarded.getCallId());
+        Call call = callsById.get(forwarded.getCallId());
         if (call == null) {
             return;
         }
+        removeCall(call);
         ClientReply reply = forwarded.getReply();
         if (reply.hasShedPlan()) {
             offloadAll(call, reply.getShedPlan().getTaskIdsList(), nowNanos);
@@ -106,12 +115,17 @@ public final class Gateway {
                 : Timing.ANSWER_DEADLINE;
         for (Call call : List.copyOf(callsById.values())) {
             if (nowNanos - call.firstSentNanos >= maxAgeNanos) {
-                callsById.remove(call.id);
+                removeCall(call);
                 call.onReply.accept(NO_LEADER);
             } else if (nowNanos - call.forwardNanos >= RESEND_INTERVAL) {
                 forward(call, nowNanos);
             }
         }
+    }
+
+    private void removeCall(Call call) {
+        callsById.remove(call.id);
+        openCountsByClass[RequestClasses.classifyRequest(call.request).getNumber()]--;
     }
 
     private void forward(Call call, long nowNanos) {
@@ -137,7 +151,7 @@ public final class Gateway {
             int answerIndex = index;
             String taskId = taskIds.get(index);
             ClientRequest offload = ClientRequest.newBuilder()
-                    .setIdempotencyKey(shed.request.getIdempotencyKey() + "\n" + index)
+                    .setIdempotencyKey(IdempotencyKeys.deriveKey(shed.request.getIdempotencyKey(), index))
                     .setAgeNanos(nowNanos - shed.firstSentNanos)
                     .setOffloadTaskId(taskId)
                     .build();

@@ -11,17 +11,20 @@ import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.TaskRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of this origin's tasks, oldest first. Every event behind the horizon is retained. Before it, only the last
- * few of each existing task are, so that a flood of refusals does not erase the histories of long-lived tasks.
+ * few of each existing task are, so that a flood of refusals or short sessions does not erase the histories of
+ * long-lived tasks.
  */
 public final class EventTable {
     public static final int MAX_PAGE_SIZE = 200;
@@ -37,14 +40,14 @@ public final class EventTable {
     private static final int ROW_OVERHEAD_BYTES = 150;
     private static final Comparator<Event> ID_ORDER = Comparator.comparingLong(Event::getId);
 
-    private final Predicate<String> taskExists;
+    private final Function<String, @Nullable TaskRecord> taskFinder;
     private List<Event> events = new ArrayList<>();
     private EventCursor horizon;
     private long sizeBytes;
 
-    EventTable(EventCursor horizon, Predicate<String> taskExists) {
+    EventTable(EventCursor horizon, Function<String, @Nullable TaskRecord> taskFinder) {
         this.horizon = horizon;
-        this.taskExists = taskExists;
+        this.taskFinder = taskFinder;
     }
 
     public static EventCursor toCursor(Event event) {
@@ -119,24 +122,47 @@ public final class EventTable {
 
     /** Depends only on replicated state, so every replica discards the same events, with no record for it. */
     private void compact() {
-        List<Event> retained = new ArrayList<>();
-        int index = events.size() - 1;
-        for (sizeBytes = 0; sizeBytes < RECENT_SIZE_BYTES; index--) {
-            retained.add(events.get(index));
-            sizeBytes += estimateSize(events.get(index));
+        int recentIndex = events.size();
+        for (sizeBytes = 0; sizeBytes < RECENT_SIZE_BYTES; ) {
+            sizeBytes += estimateSize(events.get(--recentIndex));
         }
-        horizon = getCursorBefore(index + 1);
-        Map<String, Integer> archivedCounts = new HashMap<>();
-        for (; index >= 0 && sizeBytes < RECENT_SIZE_BYTES + ARCHIVE_SIZE_BYTES; index--) {
-            Event event = events.get(index);
-            if (event.getKind() != EventKind.EVENT_KIND_REFUSED
-                    && taskExists.test(event.getTaskId())
-                    && archivedCounts.merge(event.getTaskId(), 1, Integer::sum) <= MAX_ARCHIVED_COUNT_PER_TASK) {
+        horizon = getCursorBefore(recentIndex);
+        List<Event> retained = new ArrayList<>();
+        for (List<Event> history : rankHistories(events.subList(0, recentIndex))) {
+            if (sizeBytes >= RECENT_SIZE_BYTES + ARCHIVE_SIZE_BYTES) {
+                break;
+            }
+            for (Event event : history) {
                 retained.add(event);
                 sizeBytes += estimateSize(event);
             }
         }
-        events = new ArrayList<>(retained.reversed());
+        retained.sort(ID_ORDER);
+        retained.addAll(events.subList(recentIndex, events.size()));
+        events = retained;
+    }
+
+    /** Returns the last events of each existing task: live tasks from the oldest on, then ended ones from the newest. */
+    private List<List<Event>> rankHistories(List<Event> candidates) {
+        Map<String, List<Event>> historiesByTaskId = new LinkedHashMap<>();
+        for (Event event : candidates) {
+            if (event.getKind() != EventKind.EVENT_KIND_REFUSED) {
+                historiesByTaskId
+                        .computeIfAbsent(event.getTaskId(), _ -> new ArrayList<>())
+                        .add(event);
+            }
+        }
+        List<List<Event>> live = new ArrayList<>();
+        List<List<Event>> ended = new ArrayList<>();
+        historiesByTaskId.forEach((taskId, history) -> {
+            TaskRecord task = taskFinder.apply(taskId);
+            if (task != null) {
+                int firstIndex = Math.max(0, history.size() - MAX_ARCHIVED_COUNT_PER_TASK);
+                (TaskTable.hasEnded(task) ? ended : live).add(history.subList(firstIndex, history.size()));
+            }
+        });
+        live.addAll(ended.reversed());
+        return live;
     }
 
     private int findIndexAfter(long id) {

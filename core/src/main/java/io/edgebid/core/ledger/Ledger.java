@@ -7,8 +7,10 @@ import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.RowBlockHeader;
 import io.edgebid.core.proto.WorkerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +31,9 @@ public final class Ledger {
             LedgerSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION).build();
 
     // Limits on an origin's tasks, and again on a host's reservations. They bound the heap, and the time for which a
-    // snapshot or a new leader's copy blocks the event loop (journal/audit.md).
+    // snapshot or a new leader's copy blocks the event loop (journal/audit.md, journal/retained-rows.md).
     static final int MAX_LIVE_TASK_COUNT = 20_000;
-    static final long MAX_TABLE_BYTES = 16L << 20;
+    static final long MAX_TABLE_BYTES = 64L << 20;
 
     /** A forced recovery may lose the newest terms. Skipping this many keeps ids, which contain the term, unique. */
     private static final int RECOVERY_TERM_GAP = 64;
@@ -56,13 +58,15 @@ public final class Ledger {
     private long changeCount;
     private boolean loading = true;
 
-    private Ledger(Site site, LedgerSnapshot counters, Consumer<CapacityChange> changeListener) {
+    /** The latest time that a record was applied with, which has certainly passed. */
+    private long latestNanos = Timing.NEVER;
 
+    private Ledger(Site site, LedgerSnapshot counters, Consumer<CapacityChange> changeListener) {
         this.changeListener = changeListener;
         this.capacity = new Capacity(site);
-        this.tasks = new TaskTable(counters.getEpochFloor());
+        this.tasks = new TaskTable(site.id(), counters.getEpochFloor());
         tasks.raiseMinimumEpoch(counters.getMinimumEpoch());
-        this.events = new EventTable(counters.getEventHorizon(), taskId -> tasks.findById(taskId) != null);
+        this.events = new EventTable(counters.getEventHorizon(), tasks::findById);
         this.reservations = new ReservationTable(capacity, this::reportChange);
         this.term = counters.getTerm();
         this.groupEpoch = counters.getGroupEpoch();
@@ -76,6 +80,7 @@ public final class Ledger {
                     .formatted(FORMAT_VERSION, snapshot.getFormatVersion()));
         }
         Ledger ledger = new Ledger(site, snapshot, changeListener);
+        ledger.restoreRowBlocks(snapshot, nowNanos);
         snapshot.getRecordsList().forEach(record -> ledger.applyRecovered(record, nowNanos));
         ledger.loading = false;
         return ledger;
@@ -87,6 +92,7 @@ public final class Ledger {
         copy.tasks.copyRowsFrom(tasks);
         copy.outcomes.copyRowsFrom(outcomes);
         exportSmallerTables((record, timeNanos) -> copy.apply(record.build(), timeNanos));
+        copy.latestNanos = latestNanos;
         copy.loading = false;
         return copy;
     }
@@ -94,9 +100,14 @@ public final class Ledger {
     /** Passes a snapshot's records to {@code recordConsumer}, and returns its other fields. */
     public LedgerSnapshot exportSnapshot(Consumer<LedgerRecord.Builder> recordConsumer) {
         tasks.export(recordConsumer);
-        outcomes.export(recordConsumer);
         exportSmallerTables((record, _) -> recordConsumer.accept(record));
-        return describeCounters().build();
+        LedgerSnapshot.Builder snapshot = describeCounters();
+        RowQueue.BlockSink blockSink =
+                (header, bytes, timeNanos) -> snapshot.addRowBlockHeaders(header.setAgeNanos(latestNanos - timeNanos))
+                        .addRowBlocks(bytes);
+        tasks.getReleasedQueue().export(blockSink);
+        outcomes.export(blockSink);
+        return snapshot.build();
     }
 
     public void startTerm(long newGroupEpoch) {
@@ -110,6 +121,7 @@ public final class Ledger {
     }
 
     public void apply(LedgerRecord record, long timeNanos) {
+        latestNanos = Math.max(latestNanos, timeNanos);
         switch (record.getChangeCase()) {
             case PUT_RESERVATION -> reservations.put(record.getPutReservation(), timeNanos);
             case REMOVE_RESERVATION_HOLD_ID -> reservations.remove(record.getRemoveReservationHoldId());
@@ -120,7 +132,12 @@ public final class Ledger {
             case PUT_TASK -> tasks.put(record.getPutTask(), timeNanos);
             case REMOVE_TASK_ID -> tasks.remove(record.getRemoveTaskId());
             case PUT_OUTCOME -> outcomes.put(record.getPutOutcome(), timeNanos);
-            case REMOVE_OLDEST_OUTCOME_COUNT -> outcomes.removeOldest(record.getRemoveOldestOutcomeCount());
+            case REMOVE_OLDEST_OUTCOME_COUNT ->
+                outcomes.getQueue(RequestClass.REQUEST_CLASS_SUBMISSION)
+                        .removeOldest(record.getRemoveOldestOutcomeCount());
+            case REMOVE_OLDEST_OUTCOMES ->
+                outcomes.getQueue(record.getRemoveOldestOutcomes().getRequestClass())
+                        .removeOldest(record.getRemoveOldestOutcomes().getCount());
             case PUT_WORKER -> workers.put(record.getPutWorker().getNode(), record.getPutWorker());
             case REMOVE_WORKER_NODE -> workers.remove(record.getRemoveWorkerNode());
             case PUT_GRANTED_GENERATION ->
@@ -206,6 +223,16 @@ public final class Ledger {
 
     private static List<String> toSitePair(LeaseId lease) {
         return List.of(lease.getOrigin(), lease.getHost());
+    }
+
+    private void restoreRowBlocks(LedgerSnapshot snapshot, long nowNanos) {
+        latestNanos = nowNanos;
+        for (int index = 0; index < snapshot.getRowBlocksCount(); index++) {
+            RowBlockHeader header = snapshot.getRowBlockHeaders(index);
+            RowQueue<?> queue =
+                    header.hasOutcomeClass() ? outcomes.getQueue(header.getOutcomeClass()) : tasks.getReleasedQueue();
+            queue.restoreBlock(new RowBlock(header, snapshot.getRowBlocks(index)), nowNanos - header.getAgeNanos());
+        }
     }
 
     private LedgerSnapshot.Builder describeCounters() {

@@ -1,60 +1,79 @@
 package io.edgebid.core.ledger;
 
-import io.edgebid.core.proto.LedgerRecord;
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.model.RequestClasses;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StoredOutcome;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.function.Consumer;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The replies given to clients, by idempotency key, oldest first. */
+/** The replies given to clients, by idempotency key. Each class of requests has its own queue and its own limit. */
 public final class OutcomeTable {
-    private static final long MAX_SIZE_BYTES = 48L << 20;
-    private static final int ROW_OVERHEAD_BYTES = 200;
+    private final Map<RequestClass, RowQueue<StoredOutcome>> queues = new EnumMap<>(RequestClass.class);
 
-    private record Row(StoredOutcome outcome, long timeNanos) {}
+    OutcomeTable() {
+        RequestClasses.ALL.forEach(
+                requestClass -> queues.put(requestClass, new RowQueue<>(StoredOutcome.parser(), true)));
+    }
 
-    private final SequencedMap<String, Row> rows = new LinkedHashMap<>();
-    private long sizeBytes;
+    /** journal/retained-rows.md has the rates that these allow, and what a ledger at its limits costs. */
+    public static int getLimitMib(RequestClass requestClass) {
+        return switch (requestClass) {
+            case REQUEST_CLASS_SHED -> 96;
+            case REQUEST_CLASS_SUBMISSION -> 64;
+            case REQUEST_CLASS_MOVE, REQUEST_CLASS_CONTROL -> 32;
+            case UNRECOGNIZED -> throw new IllegalArgumentException("unknown request class");
+        };
+    }
 
+    /** The result does not repeat the key. */
     public @Nullable StoredOutcome findByKey(String idempotencyKey) {
-        Row row = rows.get(idempotencyKey);
-        return row == null ? null : row.outcome();
+        for (RowQueue<StoredOutcome> queue : queues.values()) {
+            StoredOutcome outcome = queue.findByKey(idempotencyKey);
+            if (outcome != null) {
+                return outcome;
+            }
+        }
+        return null;
     }
 
-    public boolean isFull() {
-        return sizeBytes >= MAX_SIZE_BYTES;
+    /** Returns whether new requests of this class must be rejected. Control requests displace their oldest outcomes instead. */
+    public boolean isFull(RequestClass requestClass) {
+        return requestClass != RequestClass.REQUEST_CLASS_CONTROL
+                && getQueue(requestClass).getSizeBytes() >= getLimitBytes(requestClass);
     }
 
-    public int countStoredBefore(long cutoffNanos) {
-        return (int) rows.values().stream()
-                .takeWhile(row -> row.timeNanos() < cutoffNanos)
-                .count();
+    /** Counts the oldest outcomes of the class that were stored before {@code cutoffNanos}, or are displaced. */
+    public int countRemovable(RequestClass requestClass, long cutoffNanos) {
+        long maxBytes =
+                requestClass == RequestClass.REQUEST_CLASS_CONTROL ? getLimitBytes(requestClass) : Long.MAX_VALUE;
+        return getQueue(requestClass).countRemovable(cutoffNanos, maxBytes);
     }
 
     void put(StoredOutcome outcome, long timeNanos) {
-        Row previous = rows.putLast(outcome.getIdempotencyKey(), new Row(outcome, timeNanos));
-        sizeBytes += estimateSize(outcome) - (previous == null ? 0 : estimateSize(previous.outcome()));
+        getQueue(outcome.getRequestClass())
+                .add(
+                        outcome.getIdempotencyKey(),
+                        outcome.toBuilder().clearIdempotencyKey().build(),
+                        timeNanos);
     }
 
-    void removeOldest(int rowCount) {
-        for (int index = 0; index < rowCount; index++) {
-            sizeBytes -= estimateSize(rows.pollFirstEntry().getValue().outcome());
-        }
+    RowQueue<StoredOutcome> getQueue(RequestClass requestClass) {
+        return requireNonNull(queues.get(requestClass), "unknown request class");
     }
 
-    void export(Consumer<LedgerRecord.Builder> recordConsumer) {
-        for (Row row : rows.values()) {
-            recordConsumer.accept(LedgerRecord.newBuilder().setPutOutcome(row.outcome()));
-        }
+    void export(RowQueue.BlockSink sink) {
+        queues.forEach((requestClass, queue) -> queue.export(
+                (header, bytes, timeNanos) -> sink.accept(header.setOutcomeClass(requestClass), bytes, timeNanos)));
     }
 
     void copyRowsFrom(OutcomeTable source) {
-        rows.putAll(source.rows);
-        sizeBytes = source.sizeBytes;
+        queues.forEach((requestClass, queue) -> queue.copyRowsFrom(source.getQueue(requestClass)));
     }
 
-    private static int estimateSize(StoredOutcome outcome) {
-        return outcome.getSerializedSize() + ROW_OVERHEAD_BYTES;
+    private static long getLimitBytes(RequestClass requestClass) {
+        return (long) getLimitMib(requestClass) << 20;
     }
 }

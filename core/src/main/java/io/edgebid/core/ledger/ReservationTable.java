@@ -158,7 +158,8 @@ public final class ReservationTable {
         return completedByTask.listRows(new TaskKey(origin, taskId));
     }
 
-    void put(Reservation reservation, long creationNanos) {
+    void put(Reservation row, long creationNanos) {
+        Reservation reservation = clearUnneededParameters(row);
         Long holdId = reservation.getHoldId();
         Reservation previous = byHoldId.put(holdId, reservation);
         CapacityChange.Kind kind = getKind(reservation);
@@ -206,6 +207,16 @@ public final class ReservationTable {
         byHoldId.forEach((holdId, reservation) -> sink.accept(
                 LedgerRecord.newBuilder().setPutReservation(reservation),
                 holdCreationNanos.getOrDefault(holdId, Timing.NEVER)));
+    }
+
+    /** Parameters may hold a password, and the row of a completed task stays for as long as its origin is unreachable. */
+    private static Reservation clearUnneededParameters(Reservation row) {
+        return row.getState() == ReservationState.RESERVATION_STATE_COMPLETED
+                        && !row.getSpec().getParameters().isEmpty()
+                ? row.toBuilder()
+                        .setSpec(row.getSpec().toBuilder().clearParameters())
+                        .build()
+                : row;
     }
 
     private void reportRelease(Reservation reservation) {

@@ -14,16 +14,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The records of the tasks whose origin is this site. */
+/**
+ * The records of the tasks whose origin is this site. A task is <em>released</em> once it has ended and has no
+ * placement. Its record then never changes, and counts toward no limit on admission.
+ */
 public final class TaskTable {
-    /** Includes the ended tasks that are still retained. */
-    static final int MAX_TASK_COUNT = 50_000;
+    /** Past this, the oldest released tasks are removed early. */
+    private static final long MAX_RELEASED_BYTES = 48L << 20;
+
+    private final String siteId;
+
+    /** Not compressed, since a listing reads from every block. */
+    private final RowQueue<TaskRecord> released = new RowQueue<>(TaskRecord.parser(), false);
 
     private final Map<String, TaskRecord> byId = new LinkedHashMap<>();
 
@@ -32,7 +39,6 @@ public final class TaskTable {
 
     private final GroupIndex<String, String, TaskRecord> byHost = new GroupIndex<>();
     private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
-    private final SequencedMap<String, Long> releaseNanos = new LinkedHashMap<>();
     private final Map<String, Long> moveNanos = new HashMap<>();
 
     /** A lower bound on the latency limits of each host's tasks, so that a healthy link costs no scan. */
@@ -44,7 +50,8 @@ public final class TaskTable {
     private long minimumEpoch;
     private long sizeBytes;
 
-    TaskTable(long epochFloor) {
+    TaskTable(String siteId, long epochFloor) {
+        this.siteId = siteId;
         this.epochFloor = epochFloor;
     }
 
@@ -53,23 +60,23 @@ public final class TaskTable {
     }
 
     public @Nullable TaskRecord findById(String taskId) {
-        return byId.get(taskId);
+        TaskRecord task = byId.get(taskId);
+        return task != null ? task : findReleased(taskId);
     }
 
     public boolean isFull() {
-        return byId.size() >= MAX_TASK_COUNT
-                || byId.size() - releaseNanos.size() >= Ledger.MAX_LIVE_TASK_COUNT
-                || sizeBytes >= Ledger.MAX_TABLE_BYTES;
+        return byId.size() >= Ledger.MAX_LIVE_TASK_COUNT || sizeBytes >= Ledger.MAX_TABLE_BYTES;
     }
 
-    /** Returns a live view in insertion order. */
+    /** Returns a live view of the tasks that are not released, in insertion order. */
     public Collection<TaskRecord> viewAll() {
         return Collections.unmodifiableCollection(byId.values());
     }
 
     /** Returns the tasks whose id follows {@code taskId}, in id order. */
     public Stream<TaskRecord> streamAfter(String taskId) {
-        return Stream.iterate(sortedIds.higher(taskId), Objects::nonNull, sortedIds::higher)
+        Stream<String> liveIds = Stream.iterate(sortedIds.higher(taskId), Objects::nonNull, sortedIds::higher);
+        return SortedKeys.mergeStreams(Stream.concat(Stream.of(liveIds), released.streamKeysAfter(taskId)))
                 .map(this::getById);
     }
 
@@ -110,7 +117,10 @@ public final class TaskTable {
                 .toList();
     }
 
-    /** Returns a time no earlier than the task's last move, or {@link Timing#NEVER} if it is at its first placement. */
+    /**
+     * Returns a time no earlier than the task's last move, or {@link Timing#NEVER} if it has not moved. A first placement
+     * at another site counts as a move.
+     */
     public long getMoveNanos(TaskRecord task) {
         return moveNanos.getOrDefault(task.getSpec().getId(), Timing.NEVER);
     }
@@ -119,10 +129,14 @@ public final class TaskTable {
         return List.copyOf(pending.values());
     }
 
-    /** Returns the id of a task that ended and was released before {@code cutoffNanos}. */
-    public @Nullable String findReleasedBefore(long cutoffNanos) {
-        Map.Entry<String, Long> oldest = releaseNanos.firstEntry();
-        return oldest != null && oldest.getValue() < cutoffNanos ? oldest.getKey() : null;
+    /** Counts the oldest released tasks that were released before {@code cutoffNanos}, or are displaced. */
+    public int countRemovable(long cutoffNanos) {
+        return released.countRemovable(cutoffNanos, MAX_RELEASED_BYTES);
+    }
+
+    /** Returns the only released task that may be removed. */
+    public String getOldestReleasedId() {
+        return released.getOldestKey();
     }
 
     /** Returns the highest epoch of any removed task. A reused id starts above it, so its tokens never go back. */
@@ -145,6 +159,14 @@ public final class TaskTable {
 
     void put(TaskRecord task, long timeNanos) {
         String taskId = task.getSpec().getId();
+        if (hasEnded(task) && !task.hasPlacement()) {
+            removeLive(taskId);
+            TaskRecord.Builder compact = task.toBuilder().clearCheckpoint();
+            // Parameters may hold a camera's password.
+            compact.getSpecBuilder().clearId().clearParameters();
+            released.add(taskId, compact.build(), timeNanos);
+            return;
+        }
         TaskRecord previous = byId.put(taskId, task);
         // A record also changes without a move, such as every second for a task that reports checkpoints.
         long lastMoveNanos =
@@ -156,35 +178,38 @@ public final class TaskTable {
         }
         sizeBytes += task.getSerializedSize();
         counts.account(task, 1);
-        if (task.hasPlacement() && task.getEpoch() > task.getFirstEpoch()) {
+        if (task.hasPlacement()
+                && (task.getEpoch() > task.getFirstEpoch()
+                        || !task.getPlacement().getSite().equals(siteId))) {
             moveNanos.put(taskId, lastMoveNanos);
         }
         if (task.hasPlacement()) {
             byHost.put(task.getPlacement().getSite(), taskId, task);
             minLimitMsByHost.merge(task.getPlacement().getSite(), task.getSpec().getLatencyLimitMs(), Math::min);
-        } else if (hasEnded(task)) {
-            releaseNanos.put(taskId, timeNanos);
         } else {
             pending.put(taskId, task);
         }
     }
 
     void remove(String taskId) {
-        TaskRecord task = requireNonNull(byId.remove(taskId), "the removed task does not exist");
-        sortedIds.remove(taskId);
-        removeFromIndexes(task);
+        TaskRecord task = requireNonNull(findById(taskId), "the removed task does not exist");
+        if (!removeLive(taskId)) {
+            if (!taskId.equals(getOldestReleasedId())) {
+                throw new IllegalStateException("the removed task " + taskId + " is not the oldest released one");
+            }
+            released.removeOldest(1);
+        }
         epochFloor = Math.max(epochFloor, task.getEpoch());
     }
 
-    /** Ended tasks come first, in the order in which they expire. */
+    /** Leaves out the released tasks. */
     void export(Consumer<LedgerRecord.Builder> recordConsumer) {
-        releaseNanos.forEach(
-                (taskId, _) -> recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(getById(taskId))));
-        byId.forEach((taskId, task) -> {
-            if (!releaseNanos.containsKey(taskId)) {
-                recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(task));
-            }
-        });
+        byId.values()
+                .forEach(task -> recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(task)));
+    }
+
+    RowQueue<TaskRecord> getReleasedQueue() {
+        return released;
     }
 
     /** Fills this empty table without reading any row, which would miss the processor's cache several times. */
@@ -193,7 +218,7 @@ public final class TaskTable {
         sortedIds.addAll(source.sortedIds);
         byHost.copyRowsFrom(source.byHost);
         pending.putAll(source.pending);
-        releaseNanos.putAll(source.releaseNanos);
+        released.copyRowsFrom(source.released);
         moveNanos.putAll(source.moveNanos);
         minLimitMsByHost.putAll(source.minLimitMsByHost);
         sizeBytes = source.sizeBytes;
@@ -201,14 +226,32 @@ public final class TaskTable {
     }
 
     private TaskRecord getById(String taskId) {
-        return requireNonNull(byId.get(taskId));
+        return requireNonNull(findById(taskId));
+    }
+
+    private @Nullable TaskRecord findReleased(String taskId) {
+        TaskRecord compact = released.findByKey(taskId);
+        return compact == null
+                ? null
+                : compact.toBuilder()
+                        .setSpec(compact.getSpec().toBuilder().setId(taskId))
+                        .build();
+    }
+
+    /** Returns whether the task existed and was not released. */
+    private boolean removeLive(String taskId) {
+        TaskRecord task = byId.remove(taskId);
+        if (task != null) {
+            sortedIds.remove(taskId);
+            removeFromIndexes(task);
+        }
+        return task != null;
     }
 
     private void removeFromIndexes(TaskRecord task) {
         String taskId = task.getSpec().getId();
         byHost.remove(task.getPlacement().getSite(), taskId);
         pending.remove(taskId);
-        releaseNanos.remove(taskId);
         moveNanos.remove(taskId);
         sizeBytes -= task.getSerializedSize();
         counts.account(task, -1);

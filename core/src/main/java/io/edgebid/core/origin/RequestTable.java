@@ -3,13 +3,16 @@ package io.edgebid.core.origin;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.OutcomeTable;
+import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ForwardedReply;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StoredOutcome;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -52,13 +55,18 @@ public final class RequestTable {
             sendReply(caller, parseReply(stored));
             return false;
         }
-        if (entry == null && outcomes.isFull()) {
+        RequestClass requestClass = request.getRequestClass();
+        // A shed that was accepted runs whole.
+        if (entry == null && outcomes.isFull(requestClass) && !IdempotencyKeys.isDerived(key)) {
             // Not a refusal: without a stored outcome, a delayed duplicate could still succeed.
             sendReply(
                     caller,
                     Replies.createError(
                             ErrorCode.ERROR_CODE_UNAVAILABLE,
-                            "this site is at its limit of stored request outcomes; retry later"));
+                            "this site's stored answers to %s are at their limit of %d MiB, and each is kept for 10 minutes; retry later"
+                                    .formatted(
+                                            RequestClasses.describeClass(requestClass),
+                                            OutcomeTable.getLimitMib(requestClass))));
             return false;
         }
         getEntry(request).callers().add(caller);
@@ -120,6 +128,7 @@ public final class RequestTable {
                 .setPutOutcome(StoredOutcome.newBuilder()
                         .setIdempotencyKey(request.getIdempotencyKey())
                         .setFingerprint(request.getFingerprint())
+                        .setRequestClass(request.getRequestClass())
                         .setReply(reply.toByteString())));
     }
 

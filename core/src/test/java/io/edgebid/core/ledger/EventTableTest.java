@@ -15,16 +15,21 @@ import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventTableTest {
     private static final EventCursor FIRST = EventCursor.getDefaultInstance();
     private static final int EVENT_BYTES = 1000;
     private static final int OVERFLOW_COUNT = (int) (EventTable.MAX_SIZE_BYTES / EVENT_BYTES);
 
-    private final EventTable table = new EventTable(FIRST, EventTableTest::isExistingTask);
+    private final EventTable table = new EventTable(FIRST, EventTableTest::findTask);
     private long lastId;
 
     @Test
@@ -100,12 +105,25 @@ class EventTableTest {
         assertThat(exportEvents(table)).hasSizeLessThan(OVERFLOW_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"existing-live-", "existing-ended-"})
+    void shortSessionsDoNotDisplaceTheHistoryOfALongLivedTask(String sessionPrefix) {
+        appendEvents(3, EVENT_KIND_PLACED, "existing-camera");
+        EventPage expected = table.findHistory("existing-camera");
+
+        for (int index = 0; index < OVERFLOW_COUNT; index++) {
+            appendEvents(3, EVENT_KIND_PLACED, sessionPrefix + index);
+        }
+
+        assertThat(table.findHistory("existing-camera")).isEqualTo(expected);
+    }
+
     @Test
     void restoredTableDiscardsTheSameEvents() {
         for (int index = 0; index < OVERFLOW_COUNT; index++) {
             appendEvents(2, EVENT_KIND_PLACED, "existing-" + index);
         }
-        EventTable restored = new EventTable(table.getHorizon(), EventTableTest::isExistingTask);
+        EventTable restored = new EventTable(table.getHorizon(), EventTableTest::findTask);
         exportEvents(table).forEach(restored::append);
 
         for (int index = 0; index < OVERFLOW_COUNT; index++) {
@@ -116,8 +134,11 @@ class EventTableTest {
         assertThat(exportEvents(restored)).isEqualTo(exportEvents(table)).hasSizeLessThan(OVERFLOW_COUNT);
     }
 
-    private static boolean isExistingTask(String taskId) {
-        return taskId.startsWith("existing");
+    private static @Nullable TaskRecord findTask(String taskId) {
+        TaskState state = taskId.contains("ended") ? TaskState.TASK_STATE_COMPLETED : TaskState.TASK_STATE_RUNNING;
+        return taskId.startsWith("existing")
+                ? TaskRecord.newBuilder().setState(state).build()
+                : null;
     }
 
     /** Returns the last appended event. */

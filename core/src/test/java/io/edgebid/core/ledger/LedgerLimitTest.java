@@ -22,13 +22,11 @@ class LedgerLimitTest {
     private final Ledger ledger = Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {});
 
     @ParameterizedTest
-    @CsvSource({
-        "TASK_STATE_RUNNING, 0, 20000, 20000",
-        "TASK_STATE_COMPLETED, 0, 50000, 50000",
-        "TASK_STATE_RUNNING, 4096, 4000, 4096"
-    })
-    void taskTableIsFullUntilARowIsRemoved(TaskState state, int stateBytes, int minCount, int maxCount) {
-        TaskRecord.Builder task = TaskRecord.newBuilder().setState(state).setCheckpoint(createCheckpoint(stateBytes));
+    @CsvSource({"0, 20000, 20000", "5120, 12000, 13108"})
+    void taskTableIsFullUntilARowIsRemoved(int stateBytes, int minCount, int maxCount) {
+        TaskRecord.Builder task = TaskRecord.newBuilder()
+                .setState(TaskState.TASK_STATE_RUNNING)
+                .setCheckpoint(createCheckpoint(stateBytes));
         int count = 0;
         while (count <= maxCount && !ledger.getTasks().isFull()) {
             ledger.getTasks()
@@ -45,7 +43,7 @@ class LedgerLimitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 0, 20000, 20000", "true, 0, 4096, 4096", "false, 4096, 4000, 4096"})
+    @CsvSource({"false, 0, 20000, 20000", "true, 0, 4096, 4096", "false, 5120, 12000, 13108"})
     void reservationTableIsFullUntilARowIsRemoved(boolean foreign, int stateBytes, int minCount, int maxCount) {
         ReservationTable table = ledger.getReservations();
         String origin = foreign ? "b" : SITE.id();
@@ -61,6 +59,18 @@ class LedgerLimitTest {
         assertThat(count).isBetween(minCount, maxCount);
         table.remove(count);
         assertThat(table.isFull(origin, foreign)).isFalse();
+    }
+
+    @Test
+    void completedReservationKeepsNoParameters() {
+        Reservation.Builder row = Reservation.newBuilder().setState(ReservationState.RESERVATION_STATE_COMPLETED);
+        row.getSpecBuilder().setId("camera").setParameters("password");
+
+        ledger.getReservations().put(row.build(), 0);
+
+        assertThat(ledger.getReservations().listCompleted("", "camera"))
+                .map(Reservation::getSpec)
+                .containsExactly(TaskSpec.newBuilder().setId("camera").build());
     }
 
     @Test

@@ -167,17 +167,19 @@ class LedgerTest {
 
     @Test
     void refusesAnUnknownFormatVersion() {
-        LedgerSnapshot future = Ledger.EMPTY.toBuilder().setFormatVersion(2).build();
+        LedgerSnapshot future = Ledger.EMPTY.toBuilder()
+                .setFormatVersion(Ledger.FORMAT_VERSION + 1)
+                .build();
 
         assertThatThrownBy(() -> Ledger.restore(SITE, future, 0, _ -> {}))
-                .hasMessage("ledger format version must be 1, got 2");
+                .hasMessage("ledger format version must be from 1 to 2, got 3");
     }
 
     @Test
     void storingACheckpointIsNotAMove() {
         TaskRecord.Builder task = TaskRecord.newBuilder()
                 .setSpec(TaskSpec.newBuilder().setId("camera"))
-                .setPlacement(Placement.newBuilder().setSite("b"))
+                .setPlacement(Placement.newBuilder().setSite(SITE.id()))
                 .setFirstEpoch(1);
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setState(ByteString.copyFromUtf8("184"));
 

@@ -38,12 +38,13 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
 
     private void checkMoves(TaskTimeline task, Site origin) {
         long cooldownUs = origin.policy().computeCooldownNanos() / 1000;
-        Move previous = null;
+        // A first placement at another site counts as a move, which is never decided before its request is sent.
+        boolean startedAway = !task.executions().isEmpty()
+                && !task.executions().getFirst().site().equals(origin.id());
+        Long previousMoveUs = startedAway ? task.requests().getFirst().scheduledUs() : null;
         for (Move move : Move.listMoves(task, run.getClockErrorUs())) {
-            // A fault can delay a start without bound, but a move is never decided before its source has stopped.
-            long elapsedUs = previous == null
-                    ? Interval.NEVER
-                    : move.target().startUs() - previous.source().endUs();
+            long elapsedUs =
+                    previousMoveUs == null ? Interval.NEVER : move.target().startUs() - previousMoveUs;
             if (move.isAutomatic() && (elapsedUs + run.getClockErrorUs()) * MAX_CLOCK_RATE < cooldownUs) {
                 reportViolation(
                         Rule.MOVE_WITHIN_COOLDOWN,
@@ -58,7 +59,8 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
                         "moved from %s with cause %s, which no request or policy explains"
                                 .formatted(move.source().site(), move.cause()));
             }
-            previous = move;
+            // A fault can delay a start without bound, but a move is never decided before its source has stopped.
+            previousMoveUs = move.source().endUs();
         }
     }
 

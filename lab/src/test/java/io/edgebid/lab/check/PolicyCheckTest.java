@@ -78,6 +78,18 @@ class PolicyCheckTest extends CheckerFixture {
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }
 
+    @ParameterizedTest
+    @CsvSource({"10,", "12, MOVE_WITHIN_COOLDOWN"})
+    void firstPlacementAtAnotherSiteStartsTheCooldown(double cooldownS, Rule expectedRule) {
+        setWatermarks(0.9, 0.5, cooldownS);
+        record.addRequest(createTask("a", 5, null), createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 11_000, Reason.SUSPENDED)
+                .setCause(Cause.RETURN)
+                .addRun("a", ORIGIN, 0, 11_010, END_MS, null);
+
+        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+    }
+
     @Test
     void latencyLimitBindsAutomaticMove() {
         addMovedTask(Cause.MAKE_ROOM, DISTANT, END_MS);

@@ -6,6 +6,7 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.SiteMessage;
@@ -112,6 +113,7 @@ class WatermarkTest extends AbstractProtocolTest {
                                                 .setHost(HOST)))
                         .getAnswer(),
                 HOST);
+        city.advanceMillis(Timing.toMillis(Timing.addDrift(SitePolicy.NONE.computeCooldownNanos())));
 
         placeTasks(HOST, "own", 5, HOST);
         city.advanceMillis(3000);

@@ -1,9 +1,13 @@
 package io.edgebid.node.runtime;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -26,7 +30,7 @@ final class SnapshotEncoder {
     ByteString encodeSnapshot(Ledger ledger) {
         List<Block> blocks = new ArrayList<>();
         List<LedgerRecord.Builder> records = new ArrayList<>();
-        LedgerSnapshot counters = ledger.exportSnapshot(record -> {
+        LedgerSnapshot otherFields = ledger.exportSnapshot(record -> {
             records.add(record);
             // A boundary depends only on its row, so inserting or removing a row changes no other block.
             if (System.identityHashCode(getRow(record)) % MEAN_BLOCK_ROW_COUNT == 0) {
@@ -38,7 +42,30 @@ final class SnapshotEncoder {
         blocks.forEach(block -> blocksByLastRow.put(block.rows()[block.rows().length - 1], block));
         return ByteString.copyFrom(blocks.stream().map(Block::bytes).toList())
                 .concat(encodeRecords(records))
-                .concat(counters.toByteString());
+                .concat(encodeOtherFields(otherFields));
+    }
+
+    /** Refers to the ledger's row blocks instead of copying them, since they can be most of a snapshot. */
+    private static ByteString encodeOtherFields(LedgerSnapshot snapshot) {
+        List<ByteString> pieces = new ArrayList<>();
+        pieces.add(snapshot.toBuilder().clearRowBlocks().build().toByteString());
+        for (ByteString rowBlock : snapshot.getRowBlocksList()) {
+            pieces.add(encodeRowBlockPrefix(rowBlock.size()));
+            pieces.add(rowBlock);
+        }
+        return ByteString.copyFrom(pieces);
+    }
+
+    private static ByteString encodeRowBlockPrefix(int length) {
+        byte[] prefix = new byte[CodedOutputStream.computeUInt32Size(LedgerSnapshot.ROW_BLOCKS_FIELD_NUMBER, length)];
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(prefix);
+            output.writeTag(LedgerSnapshot.ROW_BLOCKS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ByteString.copyFrom(prefix);
     }
 
     private Block findOrEncodeBlock(List<LedgerRecord.Builder> records) {
@@ -60,7 +87,6 @@ final class SnapshotEncoder {
         return switch (record.getChangeCase()) {
             case PUT_RESERVATION -> record.getPutReservation();
             case PUT_TASK -> record.getPutTask();
-            case PUT_OUTCOME -> record.getPutOutcome();
             case APPEND_EVENT -> record.getAppendEvent();
             default -> record;
         };

@@ -1,0 +1,36 @@
+package io.edgebid.core.model;
+
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.RequestClass;
+import java.util.EnumSet;
+import java.util.List;
+
+/** Sorts requests into the classes whose limits are separate, so that a flood of one class blocks no other. */
+public final class RequestClasses {
+    public static final List<RequestClass> ALL =
+            List.copyOf(EnumSet.complementOf(EnumSet.of(RequestClass.UNRECOGNIZED)));
+
+    private RequestClasses() {}
+
+    public static RequestClass classifyRequest(ClientRequest request) {
+        if (request.hasSubmit()) {
+            return RequestClass.REQUEST_CLASS_SUBMISSION;
+        }
+        if (request.hasShedTaskCount() || IdempotencyKeys.isDerived(request.getIdempotencyKey())) {
+            return RequestClass.REQUEST_CLASS_SHED;
+        }
+        return request.hasOffloadTaskId() || request.hasRecallTaskId()
+                ? RequestClass.REQUEST_CLASS_MOVE
+                : RequestClass.REQUEST_CLASS_CONTROL;
+    }
+
+    /** Returns the plural noun for an error message. */
+    public static String describeClass(RequestClass requestClass) {
+        return switch (requestClass) {
+            case REQUEST_CLASS_SUBMISSION -> "submissions";
+            case REQUEST_CLASS_MOVE -> "offloads and recalls";
+            case REQUEST_CLASS_SHED -> "sheds";
+            case REQUEST_CLASS_CONTROL, UNRECOGNIZED -> "other requests";
+        };
+    }
+}

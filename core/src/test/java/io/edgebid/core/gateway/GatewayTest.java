@@ -1,0 +1,57 @@
+package io.edgebid.core.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.ForwardedReply;
+import io.edgebid.core.proto.ForwardedRequest;
+import io.edgebid.core.proto.ShedPlan;
+import io.edgebid.core.proto.SubmitTask;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GatewayTest {
+    private final List<ForwardedRequest> forwarded = new ArrayList<>();
+    private final Gateway gateway = new Gateway(0, forwarded::add);
+
+    @Test
+    void openOffloadsOfShedsBlockOnlyOtherSheds() {
+        ClientRequest.Builder shed = ClientRequest.newBuilder().setShedTaskCount(10_000);
+        for (int shedCount = 0; shedCount < 2; shedCount++) {
+            assertThat(sendRequest(shed)).isEmpty();
+            ShedPlan.Builder plan = ShedPlan.newBuilder().addAllTaskIds(Collections.nCopies(10_000, "task"));
+            gateway.handleReply(
+                    ForwardedReply.newBuilder()
+                            .setCallId(forwarded.getLast().getCallId())
+                            .setReply(ClientReply.newBuilder().setShedPlan(plan))
+                            .build(),
+                    0);
+        }
+
+        assertThat(List.of(
+                        ClientRequest.newBuilder().setCancelTaskId("task"),
+                        ClientRequest.newBuilder()
+                                .setDrain(DrainRequest.newBuilder().setDraining(true)),
+                        ClientRequest.newBuilder().setOffloadTaskId("task"),
+                        ClientRequest.newBuilder().setSubmit(SubmitTask.getDefaultInstance())))
+                .flatMap(this::sendRequest)
+                .isEmpty();
+        assertThat(sendRequest(shed))
+                .map(reply -> reply.getError().getDetail())
+                .containsExactly("this node is at its limit of 20000 open requests for sheds");
+        gateway.tick(Timing.ANSWER_DEADLINE);
+        assertThat(sendRequest(shed)).isEmpty();
+    }
+
+    /** Returns the replies that come at once, and so without forwarding. */
+    private List<ClientReply> sendRequest(ClientRequest.Builder request) {
+        List<ClientReply> replies = new ArrayList<>();
+        gateway.handleRequest(request.build(), replies::add, 0);
+        return replies;
+    }
+}
