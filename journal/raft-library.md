@@ -66,7 +66,7 @@ These were found in the trials or by reading the source, and have no separate me
 | A snapshot response can have a null target | It is dropped |
 | The leader's quorum check counts learners | A second check counts only voters |
 | Four voters commit with two acknowledgements | A group never has four; see `voter-restarts.md` |
-| Snapshots closer than the retained tenth of the log move its head backwards | Early snapshots keep that distance, and each group restarts at index 1 |
+| Snapshots closer than the retained tenth of the log move its head backwards | The head is put back; see `snapshot-positions.md` |
 
 A wrong guess: a follower does not answer a snapshot below its commit index, which looked like a permanent stall. With
 the workaround disabled, 1,500 fault seeds still passed, and on a second reading only a delayed duplicate reaches that

@@ -52,7 +52,7 @@ public final class SimulatedCity implements RequestSender {
         for (Site site : directory.getSites()) {
             for (int index : site.listNodes()) {
                 NodeSettings nodeSettings = new NodeSettings(
-                        new NodeId(site.id(), index), directory, settings.policy(), settings.snapshotEntryCount());
+                        new NodeId(site.id(), index), directory, settings.policy(), settings.snapshotInterval());
                 nodesById.put(nodeSettings.id(), new SimulatedNode(this, nodeSettings, random.split()));
             }
             clientsBySite.put(site.id(), new SimulatedClient(events, listNodes(site.id())));

@@ -149,7 +149,7 @@ public final class SimulatedNode {
         Directory directory = new Directory(settings.directory().getSites().stream()
                 .map(site -> site.id().equals(declaration.id()) ? declaration : site)
                 .toList());
-        settings = new NodeSettings(settings.id(), directory, settings.policy(), settings.snapshotEntryCount());
+        settings = new NodeSettings(settings.id(), directory, settings.policy(), settings.snapshotInterval());
         NodeProcess current = process;
         current.reloadListeners.add(onReplaced);
         current.loop.execute(() -> {

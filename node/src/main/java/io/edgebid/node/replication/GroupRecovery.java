@@ -136,14 +136,16 @@ final class GroupRecovery {
                 && !LogOrder.isNewer(local.getCommitPoint().getPosition(), fence.getPosition());
     }
 
-    /** Returns whether nobody has a leader and this node has the newest log. The lowest index wins a tie. */
+    /** Returns whether nobody has a leader and this node has the newest log. The lowest index that has not withdrawn wins a tie. */
     private boolean isFounder() {
         LogPosition position = local.getStore().getPosition();
         return !local.hasLeader()
+                && !local.isWithdrawn()
                 && peers.listPeers().stream()
                         .noneMatch(peer -> peer.status().getHasLeader()
                                 || LogOrder.isNewer(peer.status().getPosition(), position)
                                 || (peer.status().getPosition().equals(position)
+                                        && !peer.status().getWithdrawn()
                                         && peer.endpoint().node()
                                                 < local.getId().index()));
     }

@@ -15,15 +15,22 @@ import io.edgebid.node.proto.PeerStatus;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.microraft.model.log.SnapshotEntry;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's current incarnation, the group that it has joined, and what it knows about the site's groups. */
 final class LocalNode {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalNode.class);
+    /** The node then tries again, since only its own copy of the log may have been damaged. */
+    private static final int WITHDRAWAL_SECONDS = 30;
+
     private final NodeId id;
     private final Platform platform;
     private final Replica replica;
-    private final int snapshotEntryCount;
+    private final SnapshotInterval snapshotInterval;
 
     private final GuardedLoop loop;
     private final LogStore store;
@@ -33,12 +40,13 @@ final class LocalNode {
     private CommitPoint commitPoint = CommitPoint.getDefaultInstance();
     private List<Integer> voters;
     private List<Integer> otherNodes;
+    private long withdrawnUntilNanos = Long.MIN_VALUE;
 
-    LocalNode(NodeId id, Site site, Platform platform, Replica replica, int snapshotEntryCount) {
+    LocalNode(NodeId id, Site site, Platform platform, Replica replica, SnapshotInterval snapshotInterval) {
         this.id = id;
         this.platform = platform;
         this.replica = replica;
-        this.snapshotEntryCount = snapshotEntryCount;
+        this.snapshotInterval = snapshotInterval;
         this.otherNodes = listOtherNodes(id, site);
         this.loop = new GuardedLoop(platform);
         this.store = new LogStore(platform.disk(), loop);
@@ -72,7 +80,7 @@ final class LocalNode {
 
     /** Joins {@code group} unless it is superseded. Only a group that lists an incarnation sends Raft messages to it. */
     void joinGroup(GroupId group, Endpoint contact) {
-        if (!isSuperseded(group)) {
+        if (!isSuperseded(group) && !isWithdrawn()) {
             member = RaftMember.createJoiner(this, group, contact);
             member.start();
         }
@@ -82,11 +90,38 @@ final class LocalNode {
     void foundGroup(List<Member> firstVoters) {
         boolean groupCommitted =
                 commitPoint.getPosition().getGroup().equals(store.getPosition().getGroup());
-        SnapshotEntry snapshot =
-                ReplicaStateMachine.createFirstSnapshot(replica, store.loadLog(), groupCommitted, firstVoters);
-        member = RaftMember.createFounder(this, fence.getGroup(), snapshot);
-        member.saveLog();
-        member.start();
+        runOrWithdraw(() -> {
+            SnapshotEntry snapshot =
+                    ReplicaStateMachine.createFirstSnapshot(replica, store.loadLog(), groupCommitted, firstVoters);
+            RaftMember founder = RaftMember.createFounder(this, fence.getGroup(), snapshot);
+            member = founder;
+            // In this order, a node that cannot install the snapshot does not make its log the newest.
+            founder.start();
+            founder.saveLog();
+        });
+    }
+
+    /** Runs {@code action} as {@link GuardedLoop#runGuarded} does, but survives data that the replica cannot apply. */
+    void runOrWithdraw(Runnable action) {
+        loop.runGuarded(() -> {
+            try {
+                action.run();
+            } catch (InapplicableDataException e) {
+                LOGGER.error(
+                        "{} cannot apply the site's log, and takes no part in replication for {} s: {}. It reads ledger formats up to {}; if other nodes run a later release, upgrade this one",
+                        id,
+                        WITHDRAWAL_SECONDS,
+                        e.getMessage(),
+                        replica.getFormatVersion());
+                withdrawnUntilNanos = loop.nanoTime() + TimeUnit.SECONDS.toNanos(WITHDRAWAL_SECONDS);
+                leaveGroup();
+                voters.forEach(node -> sendStatus(node, PeerStatus.Request.NONE));
+            }
+        });
+    }
+
+    boolean isWithdrawn() {
+        return loop.nanoTime() < withdrawnUntilNanos;
     }
 
     /** Ends the incarnation, so that it never votes or acknowledges again. */
@@ -164,6 +199,7 @@ final class LocalNode {
         PeerStatus.Builder status = PeerStatus.newBuilder()
                 .setRequest(request)
                 .setHasLeader(hasLeader())
+                .setWithdrawn(isWithdrawn())
                 .setPosition(store.getPosition())
                 .setFence(fence)
                 .setCommitPoint(commitPoint);
@@ -178,7 +214,9 @@ final class LocalNode {
         if (!otherNodes.contains(recipient.node())) {
             return;
         }
-        message.setSenderIncarnation(endpoint.incarnation()).setRecipientIncarnation(recipient.incarnation());
+        message.setSenderIncarnation(endpoint.incarnation())
+                .setRecipientIncarnation(recipient.incarnation())
+                .setMaxLedgerFormat(replica.getFormatVersion());
         Frame frame = Frame.newBuilder()
                 .setReplication(message.build().toByteString())
                 .build();
@@ -235,7 +273,7 @@ final class LocalNode {
         return platform.random();
     }
 
-    int getSnapshotEntryCount() {
-        return snapshotEntryCount;
+    SnapshotInterval getSnapshotInterval() {
+        return snapshotInterval;
     }
 }

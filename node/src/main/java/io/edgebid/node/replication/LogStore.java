@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class LogStore {
     private static final String LOG_FILE = "log";
     private static final String GROUP_FILE = "group";
-    private static final long MIN_COMPACTION_BYTES = 4 * 1024 * 1024;
     private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
 
@@ -202,8 +201,8 @@ final class LogStore {
         return memberships.reversed().stream().limit(2).toList();
     }
 
-    boolean needsCompaction(long allowanceBytes) {
-        return file != null && entryBytes > Math.max(MIN_COMPACTION_BYTES, snapshotBytes) + allowanceBytes;
+    boolean needsCompaction(long minBytes, long allowanceBytes) {
+        return file != null && entryBytes > Math.max(minBytes, snapshotBytes) + allowanceBytes;
     }
 
     boolean isDiskSlow() {

@@ -12,7 +12,6 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.log.LogEntry;
@@ -23,6 +22,7 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
+import io.microraft.report.RaftNodeReport;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
@@ -48,6 +48,7 @@ final class RaftMember {
     private final RaftScheduler scheduler;
     private final RaftNodeImpl node;
     private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
+    private final LogTruncation truncation = new LogTruncation();
     /** The term in which the replica has been told that it leads, or 0. */
     private int leadershipTerm;
 
@@ -59,7 +60,8 @@ final class RaftMember {
         this.scheduler = new RaftScheduler(local.getLoop(), local.getRandom());
         this.node = (RaftNodeImpl) builder.setGroupId(group)
                 .setConfig(RaftScheduler.configureTimeouts()
-                        .setCommitCountToTakeSnapshot(local.getSnapshotEntryCount())
+                        .setCommitCountToTakeSnapshot(
+                                local.getSnapshotInterval().entryCount())
                         .setMaxPendingLogEntryCount(MAX_PENDING_ENTRY_COUNT)
                         .setAppendEntriesRequestBatchSize(MAX_BATCH_ENTRY_COUNT)
                         .setTransferSnapshotsFromFollowersEnabled(false)
@@ -70,11 +72,7 @@ final class RaftMember {
                 .setTransport(new RaftTransport(local, this))
                 .setStateMachine(new ReplicaStateMachine(local, this))
                 .setStore(new StoreAdapter())
-                .setRaftNodeReportListener(report -> {
-                    if (report.getRole() != RaftRole.LEADER) {
-                        endLeadership();
-                    }
-                })
+                .setRaftNodeReportListener(this::handleReport)
                 .build();
     }
 
@@ -104,6 +102,22 @@ final class RaftMember {
 
     void start() {
         node.start().join();
+    }
+
+    private void handleReport(RaftNodeReport report) {
+        if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
+            truncation.finishTruncation(getState().log());
+        }
+        if (report.getRole() != RaftRole.LEADER) {
+            endLeadership();
+        }
+    }
+
+    /** Runs a callback of MicroRaft, which continues its current task after this member has been closed. */
+    void runIfOpen(Runnable callback) {
+        if (!isClosed()) {
+            local.runOrWithdraw(callback);
+        }
     }
 
     void receivePacket(Endpoint sender, RaftPacket packet) {
@@ -235,22 +249,23 @@ final class RaftMember {
 
     /** Takes a snapshot before the entry count asks for one, if the entries are large. */
     void compactLog() {
-        // With snapshots closer than the entries that it retains, MicroRaft moves its log head back onto freed entries.
-        long entryCount = getState().lastApplied() - getState().log().snapshotIndex();
-        if (local.getStore().needsCompaction(scheduler.isProcessorBusy() ? BUSY_ALLOWANCE_BYTES : 0)
-                && entryCount > RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(local.getSnapshotEntryCount())) {
+        long allowanceBytes = scheduler.isProcessorBusy() ? BUSY_ALLOWANCE_BYTES : 0;
+        if (local.getStore().needsCompaction(local.getSnapshotInterval().minBytes(), allowanceBytes)) {
             var _ = node.takeSnapshot();
         }
     }
 
     void saveLog() {
-        local.getLoop()
-                .runGuarded(() -> local.getStore().saveLog(group, getState().log()));
+        runIfOpen(() -> local.getStore().saveLog(group, getState().log()));
     }
 
     void close() {
         scheduler.close();
         endLeadership();
+    }
+
+    boolean isClosed() {
+        return scheduler.isClosed();
     }
 
     List<Endpoint> listResponsiveVoters() {
@@ -323,7 +338,9 @@ final class RaftMember {
         }
 
         @Override
-        public void truncateLogEntriesUntil(long index) {}
+        public void truncateLogEntriesUntil(long index) {
+            truncation.prepareTruncation(getState().log(), index);
+        }
 
         @Override
         public void persistLogEntries(List<LogEntry> entries) {}

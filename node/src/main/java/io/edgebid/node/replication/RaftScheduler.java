@@ -121,6 +121,10 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         return heartbeatRunning;
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     /** Drops all pending and future tasks. */
     void close() {
         closed = true;

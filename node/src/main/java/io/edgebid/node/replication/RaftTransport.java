@@ -29,7 +29,7 @@ final class RaftTransport implements Transport {
     @Override
     public void send(@Nullable RaftEndpoint target, RaftMessage message) {
         // The target is null if a snapshot completes while no leader is known.
-        if (!(target instanceof Endpoint recipient) || isRedundant(message)) {
+        if (!(target instanceof Endpoint recipient) || member.isClosed() || isRedundant(message)) {
             return;
         }
         RaftPacket.Builder packet =
@@ -63,6 +63,11 @@ final class RaftTransport implements Transport {
 
     static void deliverPacket(RaftNodeImpl node, Endpoint sender, RaftPacket packet, long nowNanos) {
         RaftState state = node.state();
+        // MicroRaft would count the follower as holding every entry until the log reaches that index.
+        if (packet.getType() == RaftPacket.Type.APPEND_SUCCESS
+                && packet.getLogIndex() > state.log().lastLogOrSnapshotIndex()) {
+            return;
+        }
         // MicroRaft ignores the term of a rejected pre-vote, which can leave two survivors without a leader for good.
         if (packet.getType() == RaftPacket.Type.PRE_VOTE_RESPONSE && packet.getTerm() > state.term() + 1) {
             node.toFollower(packet.getTerm());

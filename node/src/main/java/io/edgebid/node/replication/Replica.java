@@ -3,8 +3,14 @@ package io.edgebid.node.replication;
 import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
 
-/** The state machine behind a {@link ReplicatedLog}. An exception from any method stops the node. */
+/**
+ * The state machine behind a {@link ReplicatedLog}. After an {@link InapplicableDataException} the node withdraws from
+ * replication, and the next call is {@link #onLeadershipLost} or {@link #installSnapshot}. Any other exception stops the node.
+ */
 public interface Replica {
+    /** Returns the highest format of entries and snapshots that this replica can apply. */
+    int getFormatVersion();
+
     /**
      * Applies a committed entry.
      *

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Passes what one member commits to the {@link Replica}. */
 final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     /** Every group's log starts with a snapshot at this index, in term 0. */
-    private static final long FIRST_INDEX = 1;
+    static final long FIRST_INDEX = 1;
 
-    private static final int CHUNK_BYTES = 512 * 1024;
+    static final int CHUNK_BYTES = 512 * 1024;
 
     private final LocalNode local;
     private final RaftMember member;
@@ -75,16 +75,18 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
         try {
             return FirstSnapshot.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the first snapshot of the replicated log is malformed", e);
+            throw new InapplicableDataException("the first snapshot is malformed", e);
         }
     }
 
     private static void applyRecoveredEntries(Replica replica, List<RaftEntry> entries) {
         for (RaftEntry entry : entries) {
-            if (entry.hasData()) {
-                replica.applyEntry(entry.getData(), OptionalLong.empty());
-            } else if (entry.hasNewTermGroupEpoch()) {
-                replica.applyNewTerm(entry.getNewTermGroupEpoch());
+            switch (entry.getOperationCase()) {
+                case DATA -> replica.applyEntry(entry.getData(), OptionalLong.empty());
+                case NEW_TERM_GROUP_EPOCH -> replica.applyNewTerm(entry.getNewTermGroupEpoch());
+                case MEMBERSHIP_CHANGE -> {}
+                case OPERATION_NOT_SET ->
+                    throw new InapplicableDataException("unknown operation at log index " + entry.getIndex(), null);
             }
         }
     }
@@ -98,7 +100,7 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
 
     @Override
     public @Nullable Object runOperation(long index, Object operation) {
-        local.getLoop().runGuarded(() -> applyOperation(index, (Operation) operation));
+        member.runIfOpen(() -> applyOperation(index, (Operation) operation));
         return null;
     }
 
@@ -130,19 +132,19 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
                 .setPosition(LogOrder.createPosition(member.getGroup(), entry))
                 .setMembership(EntryCodec.encodeMembership(members))
                 .build();
-        local.getLoop().runGuarded(() -> local.recordCommitPoint(commitPoint));
+        member.runIfOpen(() -> local.recordCommitPoint(commitPoint));
     }
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
-        local.getLoop().runGuarded(() -> splitSnapshot(replica.takeSnapshot()).forEach(chunkConsumer));
+        member.runIfOpen(() -> splitSnapshot(replica.takeSnapshot()).forEach(chunkConsumer));
     }
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
         ByteString bytes =
                 ByteString.copyFrom(chunks.stream().map(ByteString.class::cast).toList());
-        local.getLoop().runGuarded(() -> restoreState(index, bytes));
+        member.runIfOpen(() -> restoreState(index, bytes));
     }
 
     private void restoreState(long index, ByteString bytes) {

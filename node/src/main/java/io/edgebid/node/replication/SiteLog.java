@@ -1,7 +1,9 @@
 package io.edgebid.node.replication;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.node.platform.EventLoop;
@@ -20,11 +22,15 @@ import org.slf4j.LoggerFactory;
 /** The {@link ReplicatedLog} on MicroRaft. Deterministic, given its {@link Platform}. See docs/replication.md. */
 public final class SiteLog implements ReplicatedLog {
     public static final int MAX_ENTRY_BYTES = 256 * 1024;
-    public static final int SNAPSHOT_ENTRY_COUNT = 2048;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteLog.class);
     private static final long TICK_PERIOD_NANOS = 250_000_000;
     private static final long TRANSFER_TIMEOUT_NANOS = 400_000_000;
+    private static final long WARNING_PERIOD_NANOS = 10_000_000_000L;
+
+    /** Members, groups and fences are compared as messages, so a later release's field would make equal ones differ. */
+    private static final Parser<ReplicationMessage> MESSAGE_PARSER =
+            DiscardUnknownFieldsParser.wrap(ReplicationMessage.parser());
 
     private final EventLoop platformLoop;
     private final LocalNode local;
@@ -34,11 +40,11 @@ public final class SiteLog implements ReplicatedLog {
     private @Nullable VoterReplacement replacement;
     private boolean started;
     private boolean tickScheduled;
+    private long nextWarningNanos = Long.MIN_VALUE;
 
-    /** Takes a snapshot after every {@code snapshotEntryCount} entries. */
-    public SiteLog(NodeId id, Site site, Platform platform, Replica replica, int snapshotEntryCount) {
+    public SiteLog(NodeId id, Site site, Platform platform, Replica replica, SnapshotInterval snapshotInterval) {
         this.platformLoop = platform.loop();
-        this.local = new LocalNode(id, site, platform, replica, snapshotEntryCount);
+        this.local = new LocalNode(id, site, platform, replica, snapshotInterval);
         this.loop = local.getLoop();
         this.peers = new StatusTable(loop);
         this.recovery = new GroupRecovery(local, peers);
@@ -70,7 +76,7 @@ public final class SiteLog implements ReplicatedLog {
             current.advanceReplacement();
         });
         // An idle standby has no timer.
-        if (member != null || recovery.isSearching()) {
+        if (member != null || recovery.isSearching() || local.isWithdrawn()) {
             scheduleTick();
         }
     }
@@ -102,16 +108,26 @@ public final class SiteLog implements ReplicatedLog {
             if (!started || !local.getOtherNodes().contains(node)) {
                 return;
             }
-            try {
-                handleMessage(node, ReplicationMessage.parseFrom(bytes));
-            } catch (InvalidProtocolBufferException e) {
+            parseMessage(node, bytes).ifPresent(message -> handleMessage(node, message));
+        });
+    }
+
+    private Optional<ReplicationMessage> parseMessage(int node, ByteString bytes) {
+        try {
+            ReplicationMessage message = MESSAGE_PARSER.parseFrom(bytes);
+            MessageValidator.checkMessage(message);
+            return Optional.of(message);
+        } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+            if (loop.nanoTime() >= nextWarningNanos) {
+                nextWarningNanos = loop.nanoTime() + WARNING_PERIOD_NANOS;
                 LOGGER.warn(
-                        "{} dropped a malformed replication message from node {}: {}",
+                        "{} dropped a replication message from node {}, which is malformed or needs a later release: {}",
                         local.getId(),
                         node,
                         e.getMessage());
             }
-        });
+            return Optional.empty();
+        }
     }
 
     private void handleMessage(int node, ReplicationMessage message) {

@@ -121,6 +121,7 @@ final class VoterReplacement {
     private List<Endpoint> listStandbys() {
         return peers.listPeers().stream()
                 .filter(peer -> !peer.status().hasGroup()
+                        && !peer.status().getWithdrawn()
                         && !LogOrder.isNewer(peer.status().getPosition().getGroup(), leader.getGroup())
                         && !leader.getState().isKnownMember(peer.endpoint()))
                 .map(StatusTable.Peer::endpoint)

@@ -11,12 +11,15 @@ import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
+import io.edgebid.node.replication.InapplicableDataException;
 import io.edgebid.node.replication.Replica;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the committed ledger, and tells its node when it starts and stops leading. */
 final class LedgerReplica implements Replica {
@@ -39,6 +42,8 @@ final class LedgerReplica implements Replica {
     private int deferredBytes;
     private boolean leading;
     private Ledger ledger;
+    /** Why {@link #ledger} is undefined until the next snapshot. It is thrown at the log's next call. */
+    private @Nullable InapplicableDataException failure;
 
     LedgerReplica(Site site, EventLoop loop, NodeObserver observer, Consumer<Ledger> onGained, Runnable onLost) {
         this.site = site;
@@ -51,7 +56,19 @@ final class LedgerReplica implements Replica {
 
     Ledger getLedger() {
         applyDeferredEntries();
+        throwIfFailed();
         return ledger;
+    }
+
+    private void throwIfFailed() {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public int getFormatVersion() {
+        return Ledger.FORMAT_VERSION;
     }
 
     /**
@@ -78,12 +95,19 @@ final class LedgerReplica implements Replica {
         if (deferredBytes > MAX_DEFERRED_BYTES) {
             applyDeferredEntries();
         }
+        throwIfFailed();
     }
 
     private void applyDeferredEntries() {
-        for (DeferredEntry entry = deferredEntries.poll(); entry != null; entry = deferredEntries.poll()) {
-            applyRecords(entry.bytes(), entry.appendedNanos());
+        try {
+            while (failure == null && !deferredEntries.isEmpty()) {
+                DeferredEntry entry = deferredEntries.remove();
+                applyRecords(entry.bytes(), entry.appendedNanos());
+            }
+        } catch (RuntimeException e) {
+            failure = describeFailure("an entry", e);
         }
+        deferredEntries.clear();
         deferredBytes = 0;
     }
 
@@ -112,7 +136,22 @@ final class LedgerReplica implements Replica {
     @Override
     public void installSnapshot(ByteString snapshot) {
         applyDeferredEntries();
-        ledger = restoreLedger(snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot));
+        try {
+            ledger = restoreLedger(snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot));
+            failure = null;
+        } catch (RuntimeException e) {
+            failure = describeFailure("a snapshot", e);
+        }
+        throwIfFailed();
+    }
+
+    /** Only for data from another leader or from the disk. A failure on this leader's own entry is a defect. */
+    private static InapplicableDataException describeFailure(String subject, RuntimeException cause) {
+        // The observer's disk error says nothing about the data.
+        if (cause instanceof UncheckedIOException) {
+            throw cause;
+        }
+        return new InapplicableDataException(subject + " failed with " + cause, cause);
     }
 
     @Override

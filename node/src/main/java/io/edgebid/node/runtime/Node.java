@@ -76,7 +76,7 @@ public final class Node implements NodeService, FrameReceiver {
         this.gateway = new Gateway(
                 incarnation, request -> sendToLeader(Frame.newBuilder().setRequest(request)));
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
-        this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotEntryCount());
+        this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
     }
 
     public void start() {

@@ -16,18 +16,51 @@ final class CheckedReplica implements Replica {
     /** How much later than the true append time the last entry's {@code appendedNanos} was. */
     long lastAgeErrorNanos;
 
+    /** The format of the log from its next entry on, if this replica leads. */
+    int writtenFormatVersion = 1;
+
+    int snapshotCount;
+    int rejectionCount;
+
+    private final int formatVersion;
     private final SimulatedSite site;
     private final SimulatedNode node;
     private long hash;
+    private boolean rejected;
     private int speculativeEntryCount;
 
     CheckedReplica(SimulatedSite site, SimulatedNode node) {
         this.site = site;
         this.node = node;
+        this.formatVersion = site.formatVersions.getOrDefault(node.index, 1);
     }
 
-    private static void requireThat(boolean condition, String violation) {
-        if (!condition) {
+    @Override
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    private void rejectDataUnless(boolean applicable) {
+        if (!applicable) {
+            rejectionCount++;
+            rejected = true;
+            throw new InapplicableDataException("injected", null);
+        }
+    }
+
+    private void adoptFormat(int version) {
+        rejectDataUnless(version <= formatVersion);
+        writtenFormatVersion = version;
+    }
+
+    private void requireDefinedState() {
+        if (rejected) {
+            throw new AssertionError("the replica was used after it rejected data");
+        }
+    }
+
+    private void requireThat(boolean condition, String violation) {
+        if (!condition && !site.historyForged) {
             throw new AssertionError(violation);
         }
     }
@@ -37,7 +70,8 @@ final class CheckedReplica implements Replica {
         ByteBuffer entry = ByteBuffer.allocate(16 + paddingBytes)
                 .putInt(expectedCount)
                 .putLong(site.nowNanos)
-                .putInt(node.index);
+                .putShort((short) node.index)
+                .putShort((short) writtenFormatVersion);
         Arrays.fill(entry.array(), entry.position(), entry.limit(), (byte) 1);
         inFlightCount++;
         node.log.append(ByteString.copyFrom(entry.array()), () -> {
@@ -64,7 +98,10 @@ final class CheckedReplica implements Replica {
 
     @Override
     public void applyEntry(ByteString entry, OptionalLong appendedNanos) {
-        ByteBuffer data = entry.asReadOnlyByteBuffer();
+        requireDefinedState();
+        rejectDataUnless(entry.size() >= 16);
+        ByteBuffer data = entry.asReadOnlyByteBuffer().slice();
+        adoptFormat(data.getShort(14));
         requireThat(data.getInt() == ++entryCount, "an append committed without its predecessor");
         hash = hash * 1_000_003 + entry.hashCode();
         requireThat(
@@ -78,6 +115,7 @@ final class CheckedReplica implements Replica {
 
     @Override
     public void applyNewTerm(long newGroupEpoch) {
+        requireDefinedState();
         requireThat(!leading, "new term before onLeadershipLost");
         requireThat(newGroupEpoch >= groupEpoch, "groupEpoch decreased");
         groupEpoch = newGroupEpoch;
@@ -87,12 +125,15 @@ final class CheckedReplica implements Replica {
 
     @Override
     public ByteString takeSnapshot() {
+        requireDefinedState();
+        snapshotCount++;
         ByteBuffer snapshot =
-                ByteBuffer.allocate(site.snapshotPaddingBytes + 28).position(site.snapshotPaddingBytes);
+                ByteBuffer.allocate(site.snapshotPaddingBytes + 32).position(site.snapshotPaddingBytes);
         return ByteString.copyFrom(snapshot.putLong(term)
                 .putLong(groupEpoch)
                 .putLong(hash)
                 .putInt(entryCount)
+                .putInt(writtenFormatVersion)
                 .array());
     }
 
@@ -100,17 +141,21 @@ final class CheckedReplica implements Replica {
     public void installSnapshot(ByteString snapshot) {
         requireThat(!leading, "snapshot before onLeadershipLost");
         snapshotInstalled = true;
+        rejected = false;
+        rejectDataUnless(snapshot.isEmpty() || snapshot.size() == site.snapshotPaddingBytes + 32);
         ByteBuffer data = snapshot.isEmpty()
-                ? ByteBuffer.allocate(28)
+                ? ByteBuffer.allocate(32)
                 : snapshot.substring(site.snapshotPaddingBytes).asReadOnlyByteBuffer();
         term = data.getLong();
         groupEpoch = data.getLong();
         hash = data.getLong();
         entryCount = data.getInt();
+        adoptFormat(data.getInt());
     }
 
     @Override
     public void onLeadershipGained() {
+        requireDefinedState();
         requireThat(!leading, "onLeadershipGained twice");
         leading = true;
         speculativeEntryCount = entryCount;

@@ -39,8 +39,7 @@ final class SimulatedNode implements EventLoop {
         disk.setFaultHook(this::onDiskOperation);
         Platform platform =
                 new Platform(this, new SimulatedNetwork(), disk, site.random.split(), this::handleFatalError);
-        this.log =
-                new SiteLog(new NodeId(site.site.id(), index), site.site, platform, replica, site.snapshotEntryCount);
+        this.log = new SiteLog(new NodeId(site.site.id(), index), site.site, platform, replica, site.snapshotInterval);
         log.start();
     }
 

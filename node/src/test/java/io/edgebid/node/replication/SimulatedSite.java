@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Frame;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One site on virtual time, with an unreliable network, and the history that its replicas must agree on. */
@@ -30,7 +32,14 @@ final class SimulatedSite {
     /** Pairs of sender and recipient. */
     final Set<List<Integer>> blockedLinks = new HashSet<>();
 
-    final int snapshotEntryCount;
+    final SnapshotInterval snapshotInterval;
+    /** Changes each message in transit. */
+    UnaryOperator<ByteString> messageMutator = UnaryOperator.identity();
+    /** The ledger format of each node's next process, if it is not 1. */
+    final Map<Integer, Integer> formatVersions = new HashMap<>();
+    /** Peers state what is false, so the replicas do not check their history. */
+    boolean historyForged;
+
     int snapshotPaddingBytes;
     double lossRate;
     double duplicationRate;
@@ -50,8 +59,12 @@ final class SimulatedSite {
     private record Event(long dueNanos, long sequence, Runnable action) {}
 
     SimulatedSite(long seed, int nodeCount, int snapshotEntryCount) {
+        this(seed, nodeCount, new SnapshotInterval(snapshotEntryCount, SnapshotInterval.DEFAULT.minBytes()));
+    }
+
+    SimulatedSite(long seed, int nodeCount, SnapshotInterval snapshotInterval) {
         this.random = new SplittableRandom(seed);
-        this.snapshotEntryCount = snapshotEntryCount;
+        this.snapshotInterval = snapshotInterval;
         this.site = new Site(
                 "site",
                 "",
@@ -82,7 +95,7 @@ final class SimulatedSite {
             long delayNanos = random.nextLong(random.nextDouble() < longDelayRate ? 3000 * MILLISECOND : MILLISECOND);
             schedule(
                     departureDelayNanos + delayNanos,
-                    () -> nodes.get(recipient).log.receive(sender, frame.getReplication()));
+                    () -> nodes.get(recipient).log.receive(sender, messageMutator.apply(frame.getReplication())));
         } while (random.nextDouble() < duplicationRate);
     }
 
@@ -145,6 +158,23 @@ final class SimulatedSite {
             leader.replica.appendEntry(paddingBytes, () -> committed.set(true));
             runUntil(1000, committed::get);
         }
+    }
+
+    void generateLoad(long maxGapNanos) {
+        for (SimulatedNode node : nodes) {
+            // One request stays free for commitEntries.
+            while (node.alive
+                    && node.replica.leading
+                    && node.replica.inFlightCount < ReplicatedLog.MAX_IN_FLIGHT_COUNT - 1
+                    && random.nextInt(3) > 0) {
+                if (random.nextInt(4) == 0) {
+                    node.replica.confirmLeadership(() -> {});
+                } else {
+                    node.replica.appendEntry(random.nextInt(600), () -> {});
+                }
+            }
+        }
+        schedule(random.nextLong(maxGapNanos), () -> generateLoad(maxGapNanos));
     }
 
     SimulatedNode restartNode(int index) {

@@ -31,9 +31,9 @@ class SiteLogFaultTest {
     void keepsCommittedEntriesAndRecoversAfterHealing(long seed) {
         random = new SplittableRandom(seed);
         site = new SimulatedSite(
-                random.nextLong(), NODE_COUNTS[random.nextInt(NODE_COUNTS.length)], 4 << random.nextInt(8));
+                random.nextLong(), NODE_COUNTS[random.nextInt(NODE_COUNTS.length)], drawSnapshotInterval());
         backups = site.nodes.stream().map(_ -> new MemoryDisk()).toArray(MemoryDisk[]::new);
-        generateLoad((20L << random.nextInt(6)) * MILLISECOND);
+        site.generateLoad((20L << random.nextInt(6)) * MILLISECOND);
         for (int round = 0; round < 3; round++) {
             injectFaults();
             healFaults();
@@ -56,10 +56,10 @@ class SiteLogFaultTest {
     @Test
     void electsLeaderAmongAnyTwoVotersAfterNetworkFaults() {
         generateSeeds().forEach(seed -> {
-            site = new SimulatedSite(seed, 3, 16);
+            site = new SimulatedSite(seed, 3, new SnapshotInterval(16 << (seed % 4), 2000));
             random = site.random;
             site.runUntil(1000, site::hasAllVoters);
-            generateLoad(200 * MILLISECOND);
+            site.generateLoad(200 * MILLISECOND);
             site.lossRate = 0.4;
             for (int step = 0; step < 20; step++) {
                 site.blockedLinks.clear();
@@ -75,21 +75,10 @@ class SiteLogFaultTest {
         });
     }
 
-    private void generateLoad(long maxGapNanos) {
-        for (SimulatedNode node : site.nodes) {
-            // One request stays free for commitEntries.
-            while (node.alive
-                    && node.replica.leading
-                    && node.replica.inFlightCount < ReplicatedLog.MAX_IN_FLIGHT_COUNT - 1
-                    && random.nextInt(3) > 0) {
-                if (random.nextInt(4) == 0) {
-                    node.replica.confirmLeadership(() -> {});
-                } else {
-                    node.replica.appendEntry(random.nextInt(600), () -> {});
-                }
-            }
-        }
-        site.schedule(random.nextLong(maxGapNanos), () -> generateLoad(maxGapNanos));
+    /** Entries average 300 bytes, so early snapshots range from far more frequent than periodic ones to absent. */
+    private SnapshotInterval drawSnapshotInterval() {
+        int entryCount = 4 << random.nextInt(8);
+        return new SnapshotInterval(entryCount, (long) entryCount << random.nextInt(4, 11));
     }
 
     private void injectFaults() {
@@ -157,7 +146,7 @@ class SiteLogFaultTest {
         }
         site.runUntil(60_000, () -> site.nodes.stream().allMatch(node -> node.getBusyNanos() == 0));
         site.runFor(10_000);
-        assertThat(site.nodes).allMatch(node -> node.alive);
+        assertThat(site.nodes).allMatch(node -> node.alive && node.replica.rejectionCount == 0);
         assertThat(site.hasAllVoters())
                 .as("all voters restored: %s", site.nodes)
                 .isTrue();

@@ -23,6 +23,7 @@ import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.RaftPacket;
 import io.edgebid.node.record.ExecutionLine;
 import io.edgebid.node.record.LedgerLine;
+import io.edgebid.node.replication.SnapshotInterval;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -37,7 +38,8 @@ import java.util.stream.Stream;
 public final class Coverage implements SimulationListener {
     enum Situation {
         LEADER_FAILOVER,
-        SNAPSHOT_TRANSFER,
+        PERIODIC_SNAPSHOT_TRANSFER,
+        EARLY_SNAPSHOT_TRANSFER,
         MEMBERSHIP_CHANGE,
         VOTER_REPLACED_BY_STANDBY,
         GROUP_RECOVERY_WITHOUT_QUORUM,
@@ -82,7 +84,11 @@ public final class Coverage implements SimulationListener {
     private final Map<String, String> siteBySuspendedTask = new HashMap<>();
     private final Set<String> tasksSuspendedDuringFailover = new HashSet<>();
 
-    Coverage() {}
+    private final SnapshotInterval snapshotInterval;
+
+    Coverage(SnapshotInterval snapshotInterval) {
+        this.snapshotInterval = snapshotInterval;
+    }
 
     /** Returns the name of everything that a run can reach. */
     public static List<String> listAllNames() {
@@ -188,7 +194,12 @@ public final class Coverage implements SimulationListener {
         recordIf(
                 packet.getCommitIndex() > 0 && epoch > firstGroupEpochBySite.computeIfAbsent(site, _ -> epoch),
                 Situation.GROUP_RECOVERY_WITHOUT_QUORUM);
-        recordIf(!packet.getChunk().isEmpty(), Situation.SNAPSHOT_TRANSFER);
+        // The snapshot at index 1 starts every group.
+        recordIf(
+                packet.hasChunk() && packet.getLogIndex() > 1,
+                packet.getLogIndex() % snapshotInterval.entryCount() == 0
+                        ? Situation.PERIODIC_SNAPSHOT_TRANSFER
+                        : Situation.EARLY_SNAPSHOT_TRANSFER);
         for (RaftEntry entry : packet.getEntriesList()) {
             recordIf(entry.hasMembershipChange(), Situation.MEMBERSHIP_CHANGE);
         }

@@ -17,7 +17,7 @@ import io.edgebid.lab.simulation.MessageTrace;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
-import io.edgebid.node.replication.SiteLog;
+import io.edgebid.node.replication.SnapshotInterval;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -45,6 +45,13 @@ public record RandomRun(
     /** About 1,000 times the mean duration of a seed. */
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
+    /** Periodic snapshots, both kinds close together, and hardly any. */
+    private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
+            new SnapshotInterval(20, SnapshotInterval.DEFAULT.minBytes()),
+            new SnapshotInterval(50, 0),
+            new SnapshotInterval(200, 0),
+            SnapshotInterval.DEFAULT);
+
     /** {@code trace} receives a {@link MessageTrace}, which does not change the run. */
     public static RandomRun simulateSeed(long seed, @Nullable Consumer<String> trace) {
         try {
@@ -62,7 +69,8 @@ public record RandomRun(
         SplittableRandom random = new SplittableRandom(seed);
         int durationMs = drawElement(random, List.of(3000, 8000, 15_000, 30_000));
         Scenario scenario = RandomScenario.generateScenario(random.split(), durationMs);
-        SimulatedCity city = new SimulatedCity(scenario.city(), drawSettings(random));
+        SimulationSettings settings = drawSettings(random);
+        SimulatedCity city = new SimulatedCity(scenario.city(), settings);
         if (trace != null) {
             city.addListener(new MessageTrace(city.getEvents(), trace));
         }
@@ -72,7 +80,7 @@ public record RandomRun(
             long maxStopNanos = Timing.fromMillis(drawElement(random, List.of(20, 200, 800)));
             city.listNodes().forEach(node -> node.getProcessModel().setMaxStopNanos(maxStopNanos));
         }
-        Coverage coverage = new Coverage();
+        Coverage coverage = new Coverage(settings.snapshotInterval());
         FaultSchedule faults = new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
         List<String> failures = new ArrayList<>();
         SimulatedReplay replay =
@@ -85,6 +93,7 @@ public record RandomRun(
                 });
         SettlingCheck settling = new SettlingCheck(city);
         city.addListener(settling);
+        city.addListener(new WithdrawalCheck(failures::add));
         List<HistoryLine> history = new ArrayList<>();
         try {
             city.runUntilReady();
@@ -141,6 +150,6 @@ public record RandomRun(
                 random.nextLong(),
                 random.nextInt(5) == 0 ? 3 : City.PROCESS_PER_MACHINE,
                 policy,
-                drawElement(random, List.of(20, 50, SiteLog.SNAPSHOT_ENTRY_COUNT)));
+                drawElement(random, SNAPSHOT_INTERVALS));
     }
 }
