@@ -18,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Exports a city of real processes, and simulates more load on the export. */
+@Tag("slow")
 class PlanningCommandsTest {
     private static final Submit HOSTED_TASK = new Submit(
             null,

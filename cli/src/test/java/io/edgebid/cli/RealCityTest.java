@@ -32,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -60,6 +61,7 @@ class RealCityTest {
     }
 
     @Test
+    @Tag("slow")
     void demoPlacesABurstWithNoViolation() throws Exception {
         commands.runCommand(0, "demo --exit --output run");
 
@@ -160,6 +162,7 @@ class RealCityTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
+    @Tag("slow")
     void checksARunOnSeveralHostsWithADeclaredFault() throws Exception {
         List<WorkloadEvent> events = createBurst();
         events.add(new WorkloadEvent.SetLink(0.0, "a", "b", 12, null));
