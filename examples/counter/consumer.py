@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import socket
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Lock
 
@@ -39,6 +40,10 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--host", default="127.0.0.1")
 parser.add_argument("--port", type=int, default=7499)
 arguments = parser.parse_args()
+url_host = arguments.host
+if ":" in arguments.host:
+    ThreadingHTTPServer.address_family = socket.AF_INET6
+    url_host = f"[{arguments.host}]"
 server = ThreadingHTTPServer((arguments.host, arguments.port), ResultHandler)
-print(f"listening on http://{arguments.host}:{server.server_port}/", flush=True)
+print(f"listening on http://{url_host}:{server.server_port}/", flush=True)
 server.serve_forever()

@@ -6,6 +6,7 @@ It serves its latest result at its endpoint. If its parameters are a URL, it als
 
 import json
 import signal
+import socket
 import sys
 import threading
 import time
@@ -28,6 +29,13 @@ class ResultHandler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(json.dumps(result).encode() + b"\n")
 
+    def log_request(self, *_):
+        pass
+
+
+class ResultServer(ThreadingHTTPServer):
+    address_family = socket.AF_INET6 if ":" in assignment["host"] else socket.AF_INET
+
 
 def request_stop(_signal_number, _frame):
     global stopping
@@ -42,7 +50,7 @@ def post_result(url):
 
 
 signal.signal(signal.SIGTERM, request_stop)
-server = ThreadingHTTPServer((assignment["host"], assignment["port"]), ResultHandler)
+server = ResultServer((assignment["host"], assignment["port"]), ResultHandler)
 threading.Thread(target=server.serve_forever, daemon=True).start()
 print("edgebid:ready", flush=True)
 

@@ -14,6 +14,7 @@ import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -51,6 +53,12 @@ class CounterExampleTest {
 
     record Result(boolean accepted, String origin, String task, long fencingToken, List<Integer> slots, long count) {}
 
+    @BeforeAll
+    static void checkPrerequisites() {
+        Prerequisites.requireUserNamespaces();
+        Prerequisites.requireProgram("python3");
+    }
+
     @BeforeEach
     void startCity() throws Exception {
         commands = new CommandProcesses(directory);
@@ -68,14 +76,11 @@ class CounterExampleTest {
         Map<String, ProcessExecutorConfig.Model> models =
                 new HashMap<>(JsonFiles.read(EXAMPLE.resolve("executor.json"), ProcessExecutorConfig.class)
                         .models());
-        models.put("crashing", new ProcessExecutorConfig.Model(List.of("false"), null, null));
-        models.put(
-                "redirecting",
-                new ProcessExecutorConfig.Model(
-                        List.of("sh", "-c", "echo edgebid:ready rtsp://relay; sleep 600"), null, null));
+        models.put("crashing", createModel("false"));
+        models.put("redirecting", createModel("sh", "-c", "echo edgebid:ready rtsp://relay; sleep 600"));
         JsonFiles.write(
                 directory.resolve("executor.json"),
-                new ProcessExecutorConfig(models, EXAMPLE.toString(), null, null, null, null));
+                new ProcessExecutorConfig(models, EXAMPLE.toString(), null, null, null, null, null));
         Files.copy(EXAMPLE.resolve("city.json"), directory.resolve("city.json"));
         commands.runCommand(0, "cluster up --city city.json --dir city --process-executor executor.json");
         manifest = ClusterManifest.read(directory.resolve("city"));
@@ -147,6 +152,10 @@ class CounterExampleTest {
                 "the endpoint is replaced",
                 () -> "rtsp://relay".equals(origin.getTask("c").join().endpoint()));
         List.of("b", "c").forEach(id -> origin.cancelTask(id).join());
+    }
+
+    private static ProcessExecutorConfig.Model createModel(String... command) {
+        return new ProcessExecutorConfig.Model(List.of(command), null, null, null, null, null, null);
     }
 
     private PlacementAnswer submitTask(String id, String model) {

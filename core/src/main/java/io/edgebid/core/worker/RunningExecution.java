@@ -1,8 +1,8 @@
 package io.edgebid.core.worker;
 
+import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
@@ -22,7 +22,7 @@ final class RunningExecution {
     @Nullable
     StopReason stopReason;
 
-    private long elapsedNanos;
+    private final RunningTime runningTime;
     private long stepNanos;
     private long checkpointNanos;
     private long revision;
@@ -37,6 +37,7 @@ final class RunningExecution {
         this.assignment = assignment;
         this.execution = execution;
         this.siteLease = siteLease;
+        this.runningTime = new RunningTime(assignment.getCheckpoint());
         this.stepNanos = nowNanos;
         this.checkpointNanos = nowNanos;
         this.revisedProgress = execution.getProgress();
@@ -44,7 +45,7 @@ final class RunningExecution {
 
     void advance(long nowNanos, long expiryNanos) {
         if (!isKilled()) {
-            elapsedNanos += Math.min(nowNanos - stepNanos, MAX_STEP_DURATION);
+            runningTime.addTime(execution.getActivity(), Math.min(nowNanos - stepNanos, MAX_STEP_DURATION));
             stepNanos = nowNanos;
             execution.advance(nowNanos, expiryNanos);
         }
@@ -55,7 +56,7 @@ final class RunningExecution {
     }
 
     boolean isComplete() {
-        return getElapsedMs() >= assignment.getSpec().getDurationMs();
+        return runningTime.getElapsedMs() >= assignment.getSpec().getDurationMs();
     }
 
     /** Returns whether the next status would have a new revision. */
@@ -69,23 +70,22 @@ final class RunningExecution {
             revisedProgress = progress;
             revision++;
         }
-        Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setElapsedMs(getElapsedMs());
+        ByteString state = ByteString.EMPTY;
         if (nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL) {
             checkpointNanos = nowNanos;
-            checkpoint.setState(progress.state());
+            state = progress.state();
         }
         return createStatus(progress, revision)
                 .setPhase(progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
-                .setCheckpoint(checkpoint)
+                .setCheckpoint(runningTime.createCheckpoint(state))
                 .setEndpoint(progress.endpoint())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();
     }
 
     ExecutionStatus describeEnd(TaskExecutor.Progress progress) {
-        ExecutionStatus.Builder status = createStatus(progress, revision + 1)
-                .setCheckpoint(
-                        Checkpoint.newBuilder().setElapsedMs(getElapsedMs()).setState(progress.state()));
+        ExecutionStatus.Builder status =
+                createStatus(progress, revision + 1).setCheckpoint(runningTime.createCheckpoint(progress.state()));
         if (stopReason == StopReason.STOP_REASON_COMPLETED
                 || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_COMPLETED)
@@ -111,9 +111,5 @@ final class RunningExecution {
                 || !progress.endpoint().equals(revisedProgress.endpoint())
                 || !progress.notReadyReason().equals(revisedProgress.notReadyReason())
                 || !progress.checkpointError().equals(revisedProgress.checkpointError());
-    }
-
-    private long getElapsedMs() {
-        return assignment.getCheckpoint().getElapsedMs() + elapsedNanos / 1_000_000;
     }
 }

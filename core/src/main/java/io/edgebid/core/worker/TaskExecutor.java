@@ -26,7 +26,7 @@ public interface TaskExecutor {
         return false;
     }
 
-    /** Returns how many executions can run at once, or 0 if there is no limit. */
+    /** Returns how many executions can run at once, or 0 if there is no limit, or -1 if none can. */
     default int getMaxExecutionCount() {
         return 0;
     }
@@ -48,6 +48,11 @@ public interface TaskExecutor {
 
         Progress getProgress();
 
+        /** Returns what it has done since the previous {@link #advance}. */
+        default Activity getActivity() {
+            return Activity.WORKING;
+        }
+
         /** Asks for a last checkpoint and ends the execution, which may take time. */
         void stop();
 
@@ -55,6 +60,15 @@ public interface TaskExecutor {
         default void kill() {
             stop();
         }
+    }
+
+    /** Whether an execution's time counts as the task's running time. */
+    enum Activity {
+        WORKING,
+        /** It is loading, or cannot run. */
+        IDLE,
+        /** It may never report readiness, so its time counts, unless {@link #WORKING} follows and shows that it was loading. */
+        UNKNOWN
     }
 
     /**

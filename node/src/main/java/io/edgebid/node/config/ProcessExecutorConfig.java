@@ -3,21 +3,26 @@ package io.edgebid.node.config;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.ApiLimits;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that run tasks, as the operator wrote them.
  *
  * @param models by model name; {@link #ANY_MODEL} matches every other
+ * @param sharedPaths files and directories of the node's user that tasks may read and write
  * @param host what {@code {host}} stands for; by default the host of the node's peer address
  * @param stopTimeoutMs the time between SIGTERM and SIGKILL
  */
 public record ProcessExecutorConfig(
         Map<String, Model> models,
         @Nullable String workingDirectory,
+        @Nullable List<String> sharedPaths,
         @Nullable String host,
         @Nullable Integer firstPort,
         @Nullable Integer lastPort,
@@ -30,6 +35,8 @@ public record ProcessExecutorConfig(
 
     private static final int MAX_MODEL_COUNT = 256;
     private static final int MAX_PORT = 65_535;
+    private static final double MIN_SECONDS = 0.1;
+    private static final double MAX_SECONDS = 86_400;
     /** An offload is refused unless its task has stopped 1.3 s after the request. */
     private static final int MAX_STOP_TIMEOUT_MS = 800;
 
@@ -43,11 +50,29 @@ public record ProcessExecutorConfig(
         checkEndpointText("host", host);
     }
 
-    /** Returns this configuration with a working directory that is {@code directory}, or relative to it. */
+    /**
+     * Rejects unknown placeholders. The constructor accepts them, so that a city whose stored inventory has one can
+     * still be opened and corrected.
+     */
+    public void checkPlaceholders() {
+        models.forEach((name, model) -> model.checkPlaceholders("process_executor.models." + name));
+    }
+
+    /** Returns this configuration with its paths, and a default working directory, relative to {@code directory}. */
     public ProcessExecutorConfig resolveWorkingDirectory(Path directory) {
-        Path resolved =
-                directory.resolve(requireNonNullElse(workingDirectory, "")).toAbsolutePath();
-        return new ProcessExecutorConfig(models, resolved.toString(), host, firstPort, lastPort, stopTimeoutMs);
+        checkPlaceholders();
+        UnaryOperator<String> resolve =
+                path -> directory.resolve(path).toAbsolutePath().toString();
+        Map<String, Model> resolvedModels = new LinkedHashMap<>(models);
+        resolvedModels.replaceAll((_, model) -> model.resolveSecretDirectory(resolve));
+        return new ProcessExecutorConfig(
+                resolvedModels,
+                resolve.apply(requireNonNullElse(workingDirectory, "")),
+                sharedPaths == null ? null : sharedPaths.stream().map(resolve).toList(),
+                host,
+                firstPort,
+                lastPort,
+                stopTimeoutMs);
     }
 
     private static void checkEndpointText(String field, @Nullable String value) {
@@ -56,11 +81,25 @@ public record ProcessExecutorConfig(
         }
     }
 
-    /** Every value may contain {@code {host}}, {@code {port}}, {@code {slots}} and {@code {fencing_token}}. */
+    private static void checkSeconds(String field, @Nullable Double value) {
+        ApiLimits.checkDecimalRange(field, value, MIN_SECONDS, MAX_SECONDS);
+    }
+
+    /**
+     * {@code command}, {@code environment}, {@code endpoint} and the probe's URL may contain {@link Placeholders}.
+     *
+     * @param startupTimeoutS how long a process may take to report that it is ready
+     * @param heartbeatTimeoutS how long a working process may go without a report
+     * @param secretDirectory holds a file for each secret that this model's tasks may refer to
+     */
     public record Model(
             List<String> command,
             @Nullable Map<String, String> environment,
-            @Nullable String endpoint) {
+            @Nullable String endpoint,
+            @Nullable Double startupTimeoutS,
+            @Nullable Double heartbeatTimeoutS,
+            @Nullable Probe probe,
+            @Nullable String secretDirectory) {
         public Model {
             if (command.isEmpty() || command.stream().anyMatch(argument -> argument.contains("\0"))) {
                 throw new IllegalArgumentException(
@@ -72,6 +111,64 @@ public record ProcessExecutorConfig(
                 }
             });
             checkEndpointText("endpoint", endpoint);
+            checkSeconds("startup_timeout_s", startupTimeoutS);
+            checkSeconds("heartbeat_timeout_s", heartbeatTimeoutS);
+        }
+
+        public Map<String, String> getEnvironment() {
+            return requireNonNullElse(environment, Map.of());
+        }
+
+        private void checkPlaceholders(String field) {
+            command.forEach(argument -> Placeholders.checkTemplate(field + ".command", argument));
+            getEnvironment()
+                    .forEach((name, value) -> Placeholders.checkTemplate(field + ".environment." + name, value));
+            Placeholders.checkTemplate(field + ".endpoint", requireNonNullElse(endpoint, ""));
+        }
+
+        private Model resolveSecretDirectory(UnaryOperator<String> resolve) {
+            return secretDirectory == null
+                    ? this
+                    : new Model(
+                            command,
+                            environment,
+                            endpoint,
+                            startupTimeoutS,
+                            heartbeatTimeoutS,
+                            probe,
+                            resolve.apply(secretDirectory));
+        }
+    }
+
+    /**
+     * A periodic request to a process.
+     *
+     * @param url {@code tcp://HOST:PORT} to connect, or an HTTP URL to get
+     * @param failureCount how many failures in a row restart the process
+     */
+    public record Probe(
+            String url,
+            @Nullable Double intervalS,
+            @Nullable Double timeoutS,
+            @Nullable Integer failureCount) {
+        public static final double DEFAULT_INTERVAL_S = 2;
+        public static final double DEFAULT_TIMEOUT_S = 2;
+        public static final int DEFAULT_FAILURE_COUNT = 5;
+
+        private static final int MAX_FAILURE_COUNT = 1000;
+
+        public Probe {
+            Placeholders.checkTemplate("url", url);
+            URI example = URI.create(new Placeholders("host", DEFAULT_FIRST_PORT, List.of(0), 1).expandText(url));
+            boolean supported = "http".equalsIgnoreCase(example.getScheme())
+                    || ("tcp".equalsIgnoreCase(example.getScheme()) && example.getPort() > 0);
+            if (!supported || example.getHost() == null || example.getPort() > MAX_PORT) {
+                throw new IllegalArgumentException("url must be http://HOST:PORT/PATH or tcp://HOST:PORT, got " + url);
+            }
+            checkSeconds("interval_s", intervalS);
+            checkSeconds("timeout_s", timeoutS);
+            ApiLimits.checkRange(
+                    "failure_count", requireNonNullElse(failureCount, DEFAULT_FAILURE_COUNT), 1, MAX_FAILURE_COUNT);
         }
     }
 }

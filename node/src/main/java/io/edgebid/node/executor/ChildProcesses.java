@@ -3,21 +3,30 @@ package io.edgebid.node.executor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Optional;
 
-/** Finds a child with one read. {@link ProcessHandle#children} reads every process of the host, and a stop waits for it. */
+/** Finds a child with one read if it can. {@link ProcessHandle#children} reads every process of the host, and a stop waits for it. */
 final class ChildProcesses {
+    /** Needs CONFIG_PROC_CHILDREN, which Jetson kernels lack. */
+    private static final boolean HAS_CHILDREN_FILE = Files.isReadable(getChildrenPath(ProcessHandle.current()));
+
     private ChildProcesses() {}
 
-    static void requireKernelSupport() throws IOException {
-        Path path = getChildrenPath(ProcessHandle.current());
-        if (!Files.isReadable(path)) {
-            throw new IOException("cannot read " + path + "; the kernel needs CONFIG_PROC_CHILDREN");
-        }
+    /** Returns the oldest child of {@code parent}, which has one thread, unless it has none or has exited. */
+    static Optional<ProcessHandle> findChild(ProcessHandle parent) {
+        return HAS_CHILDREN_FILE ? readChild(parent) : scanForChild(parent);
     }
 
-    /** Returns a child of the main thread of {@code parent}, unless it has none or has exited. */
-    static Optional<ProcessHandle> findChild(ProcessHandle parent) {
+    static Optional<ProcessHandle> scanForChild(ProcessHandle parent) {
+        return parent.children()
+                .min(Comparator.comparing((ProcessHandle child) ->
+                                child.info().startInstant().orElse(Instant.MAX))
+                        .thenComparingLong(ProcessHandle::pid));
+    }
+
+    private static Optional<ProcessHandle> readChild(ProcessHandle parent) {
         try {
             String pid =
                     Files.readString(getChildrenPath(parent)).split(" ", -1)[0].strip();

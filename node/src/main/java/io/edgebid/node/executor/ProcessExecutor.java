@@ -2,11 +2,10 @@ package io.edgebid.node.executor;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor;
+import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.executor.ProcessResources.Allocation;
@@ -16,45 +15,37 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs each task as a process of the command that the operator configured for its model. Text from a request reaches
  * the process only through its standard input. docs/workloads.md has the protocol.
  */
 public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessExecutor.class);
     /** How long before the end of a lease the kernel kills the watchdog, and so all of this node's tasks. */
     private static final long WATCHDOG_MARGIN = Timing.fromMillis(150);
     /** A running worker kills just the affected task, at least 150 ms before that. */
     private static final long KILL_MARGIN = Timing.fromMillis(400);
 
     private final ProcessExecutorConfig config;
-    private final Path workingDirectory;
+    private final TaskFileSystem fileSystem;
     private final String host;
     private final EventLoop loop;
     private final List<String> models;
+    private final Map<String, AtomicBoolean> reportsReadinessByModel = new HashMap<>();
     private final ProcessResources resources;
     private final Watchdog watchdog;
+    private final HealthMonitor monitor = new HealthMonitor();
     private final long clockOffsetNanos;
-
-    /** The line that a process gets on its standard input. */
-    record TaskInput(
-            String task,
-            String origin,
-            String model,
-            String parameters,
-            long fencingToken,
-            List<Integer> slots,
-            String host,
-            int port,
-            String checkpoint) {}
 
     /**
      * Checks that this host can run the commands, and starts the watchdog.
      *
-     * @param configDirectory what a relative {@code working_directory} is relative to
+     * @param configDirectory what the relative paths in {@code config} are relative to
      * @param privatePaths files and directories that no task may read
      */
     public ProcessExecutor(
@@ -64,31 +55,36 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
             String defaultHost,
             EventLoop loop)
             throws IOException {
+        config.checkPlaceholders();
+        if (!System.getProperty("os.name").equals("Linux")) {
+            throw new IOException("process_executor needs Linux");
+        }
         this.config = config;
-        TaskDirectories directories = TaskDirectories.of(
-                configDirectory.resolve(requireNonNullElse(config.workingDirectory(), "/")), privatePaths);
-        this.workingDirectory = directories.workingDirectory();
-        this.watchdog = new Watchdog(directories.hiddenDirectories());
-        this.host = requireNonNullElse(config.host(), defaultHost);
+        this.fileSystem = new TaskFileSystem(config, configDirectory, privatePaths);
+        this.watchdog = new Watchdog(fileSystem.planMounts());
+        this.host = requireNonNullElse(config.host(), defaultHost).replaceFirst("^\\[(.*)]$", "$1");
         this.loop = loop;
         this.models = config.models().containsKey(ProcessExecutorConfig.ANY_MODEL)
                 ? List.of()
                 : List.copyOf(config.models().keySet());
+        config.models().keySet().forEach(name -> reportsReadinessByModel.put(name, new AtomicBoolean()));
         this.resources = new ProcessResources(
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
+        resources.updateForeignPorts(TcpPorts.readListening());
         // Read in this order, a pause between the two readings only makes deadlines earlier.
         this.clockOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
-        directories.checkCommands(config.models().values());
+        HostRequirements requirements = new HostRequirements(Path.of("/"));
         try {
-            ChildProcesses.requireKernelSupport();
             watchdog.start();
         } catch (IOException e) {
             throw new IOException(
-                    "process_executor needs Linux with util-linux and unprivileged user namespaces (see docs/workloads.md): "
-                            + e.getMessage(),
+                    "process_executor cannot confine tasks (%s): %s"
+                            .formatted(e.getMessage(), requirements.explainNamespaceFailure(TaskUser.isSeparate())),
                     e);
         }
+        requirements.listDeviceWarnings().forEach(LOG::warn);
+        monitor.start(ports -> executeUnlessClosed(() -> resources.updateForeignPorts(ports)));
     }
 
     @Override
@@ -103,7 +99,10 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
             TaskProcess process = new TaskProcess(
                     createLaunch(assignment, model, allocation),
                     watchdog,
-                    expiry -> expiry + clockOffsetNanos - WATCHDOG_MARGIN);
+                    monitor,
+                    expiry -> expiry + clockOffsetNanos - WATCHDOG_MARGIN,
+                    // One of the models that match the wildcard says nothing about the others.
+                    reportsReadinessByModel.getOrDefault(name, new AtomicBoolean()));
             process.start(
                     expiryNanos,
                     result -> executeUnlessClosed(() -> {
@@ -129,7 +128,8 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     @Override
     public int getMaxExecutionCount() {
-        return resources.getMaxProcessCount();
+        int count = resources.getMaxProcessCount();
+        return count == 0 ? -1 : count;
     }
 
     @Override
@@ -145,6 +145,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     /** Kills every task process, as the exit of this process does. */
     @Override
     public void close() {
+        monitor.close();
         watchdog.close();
     }
 
@@ -154,35 +155,14 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         }
     }
 
-    private TaskProcess.Launch createLaunch(Assignment assignment, Model model, Allocation allocation) {
-        TaskSpec spec = assignment.getSpec();
-        UnaryOperator<String> expand = template -> template.replace("{host}", host)
-                .replace("{port}", Integer.toString(allocation.port()))
-                .replace(
-                        "{slots}",
-                        allocation.slots().stream().map(String::valueOf).collect(Collectors.joining(",")))
-                .replace("{fencing_token}", Long.toString(assignment.getFencingToken()));
-        Map<String, String> environment = new HashMap<>(requireNonNullElse(model.environment(), Map.of()));
-        environment.replaceAll((_, value) -> expand.apply(value));
-        TaskInput input = new TaskInput(
-                spec.getId(),
-                assignment.getOrigin(),
-                spec.getModel(),
-                spec.getParameters(),
-                assignment.getFencingToken(),
-                allocation.slots(),
-                host,
-                allocation.port(),
-                assignment.getCheckpoint().getState().toStringUtf8());
-        String endpoint = requireNonNullElse(model.endpoint(), "{host}:{port}");
-        return new TaskProcess.Launch(
-                "task %s of %s, token %d".formatted(spec.getId(), assignment.getOrigin(), assignment.getFencingToken()),
-                model.command().stream().map(expand).toList(),
-                environment,
-                allocation.slots(),
-                workingDirectory,
-                Json.toText(input) + "\n",
-                expand.apply(host.contains(":") ? endpoint.replace("{host}", "[{host}]") : endpoint),
+    private TaskLaunch createLaunch(Assignment assignment, Model model, Allocation allocation) {
+        String secretDirectory = model.secretDirectory();
+        return new TaskLaunch(
+                assignment,
+                model,
+                new Placeholders(host, allocation.port(), allocation.slots(), assignment.getFencingToken()),
+                new SecretReferences(secretDirectory == null ? null : fileSystem.resolvePath(secretDirectory)),
+                fileSystem.getWorkingDirectory(),
                 requireNonNullElse(config.stopTimeoutMs(), ProcessExecutorConfig.DEFAULT_STOP_TIMEOUT_MS));
     }
 }

@@ -15,6 +15,9 @@ final class ProcessResources {
     private final int firstPort;
     private final int portCount;
     private final BitSet usedPorts = new BitSet();
+    /** The ports of the range that other programs have. */
+    private final BitSet foreignPorts = new BitSet();
+
     private final SlotAllocator slotAllocator = new SlotAllocator();
     /** Ports are used in rotation, so that a client with an outdated endpoint rarely reaches another task. */
     private int portOffset;
@@ -29,7 +32,16 @@ final class ProcessResources {
     }
 
     int getMaxProcessCount() {
-        return Math.min(MAX_PROCESS_COUNT, portCount);
+        return Math.min(MAX_PROCESS_COUNT, portCount - foreignPorts.cardinality());
+    }
+
+    void updateForeignPorts(BitSet listeningPorts) {
+        for (int port = firstPort; port < firstPort + portCount; port++) {
+            // A socket that is bound but does not listen is found only by a failed bind.
+            foreignPorts.set(
+                    port,
+                    !usedPorts.get(port) && (listeningPorts.get(port) || (foreignPorts.get(port) && !canBind(port))));
+        }
     }
 
     Allocation allocate(Assignment assignment) throws StartException {
@@ -51,8 +63,11 @@ final class ProcessResources {
         for (int attempt = 0; attempt < portCount; attempt++) {
             portOffset = (portOffset + 1) % portCount;
             int port = firstPort + portOffset;
-            if (!usedPorts.get(port) && canBind(port)) {
-                return port;
+            if (!usedPorts.get(port)) {
+                foreignPorts.set(port, !canBind(port));
+                if (!foreignPorts.get(port)) {
+                    return port;
+                }
             }
         }
         throw new StartException("no port from %d to %d is free".formatted(firstPort, firstPort + portCount - 1));

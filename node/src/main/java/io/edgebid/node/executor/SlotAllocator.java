@@ -14,7 +14,7 @@ final class SlotAllocator {
 
     private final Map<Integer, BitSet> usedSlotsByMachine = new HashMap<>();
 
-    /** Returns the lowest indexes that are neither in use nor excluded. */
+    /** Returns the lowest free indexes. It takes excluded ones last, as the leader cannot foresee concurrent starts. */
     List<Integer> allocate(Assignment assignment) throws StartException {
         int slotCount = assignment.getSpec().getAcceleratorSlots();
         if (slotCount > MAX_SLOTS_PER_EXECUTION) {
@@ -22,10 +22,17 @@ final class SlotAllocator {
                     "it needs %d accelerator slots, and the limit is %d".formatted(slotCount, MAX_SLOTS_PER_EXECUTION));
         }
         BitSet usedSlots = getUsedSlots(assignment.getMachine());
-        List<Integer> slots = IntStream.range(0, assignment.getMachineSlotCount())
-                .filter(slot -> !usedSlots.get(slot)
-                        && !assignment.getExcludedSlotsList().contains(slot))
+        List<Integer> excluded = assignment.getExcludedSlotsList();
+        int machineSlotCount = assignment.getMachineSlotCount();
+        List<Integer> slots = IntStream.concat(
+                        IntStream.range(0, machineSlotCount).filter(slot -> !excluded.contains(slot)),
+                        excluded.stream()
+                                .mapToInt(Integer::intValue)
+                                .filter(slot -> slot >= 0 && slot < machineSlotCount)
+                                .distinct())
+                .filter(slot -> !usedSlots.get(slot))
                 .limit(slotCount)
+                .sorted()
                 .boxed()
                 .toList();
         if (slots.size() < slotCount) {

@@ -1,14 +1,11 @@
 package io.edgebid.node.executor;
 
 import com.google.protobuf.ByteString;
-import io.edgebid.core.proto.ExecutionPhase;
-import io.edgebid.core.worker.TaskExecutor.Progress;
+import io.edgebid.core.model.Timing;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
 import java.io.Reader;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /** Reads a task process's output: applies its reports, and logs a bounded part of the rest. */
 final class TaskOutput {
@@ -21,43 +18,59 @@ final class TaskOutput {
     private static final int MAX_LOGGED_LINE_COUNT = 100;
     private static final int LOG_INTERVAL_SECONDS = 10;
 
-    private final List<Integer> slots;
-    private final Consumer<String> log;
-    private final Runnable onCompleted;
+    private final Listener listener;
     private volatile ByteString state = ByteString.EMPTY;
+    private volatile String checkpointError = "";
     private volatile String endpoint;
     private volatile boolean ready;
     private volatile boolean completed;
+    private volatile long reportNanos = Timing.NEVER;
     private long intervalStartNanos = System.nanoTime();
     private long intervalLineCount;
 
-    TaskOutput(List<Integer> slots, String endpoint, Consumer<String> log, Runnable onCompleted) {
-        this.slots = slots;
+    /** Called on the threads that read. */
+    interface Listener {
+        void logLine(String line);
+
+        default String redactSecrets(String line) {
+            return line;
+        }
+
+        /** Called before {@link #isReady} turns true. */
+        default void onReady() {}
+
+        default void onCompleted() {}
+    }
+
+    TaskOutput(String endpoint, Listener listener) {
         this.endpoint = endpoint;
-        this.log = log;
-        this.onCompleted = onCompleted;
+        this.listener = listener;
     }
 
-    Progress describeProgress() {
-        return new Progress(
-                ready ? ExecutionPhase.EXECUTION_PHASE_READY : ExecutionPhase.EXECUTION_PHASE_STARTED,
-                slots,
-                state,
-                endpoint,
-                "",
-                "",
-                "");
+    ByteString getState() {
+        return state;
     }
 
-    Progress describeEnd(String cause) {
-        return new Progress(
-                completed ? ExecutionPhase.EXECUTION_PHASE_COMPLETED : ExecutionPhase.EXECUTION_PHASE_STOPPED,
-                slots,
-                state,
-                "",
-                "",
-                "",
-                cause);
+    /** Returns why the latest checkpoint was dropped, or an empty text. */
+    String getCheckpointError() {
+        return checkpointError;
+    }
+
+    String getEndpoint() {
+        return endpoint;
+    }
+
+    boolean isReady() {
+        return ready;
+    }
+
+    boolean isCompleted() {
+        return completed;
+    }
+
+    /** Returns the {@link System#nanoTime} of the latest report, or {@link Timing#NEVER}. */
+    long getReportNanos() {
+        return reportNanos;
     }
 
     /** Blocks until the end of {@code reader}. An unterminated last line may be torn, so it is never a report. */
@@ -75,7 +88,9 @@ final class TaskOutput {
         } catch (IOException e) {
             logLine("cannot read the output: " + e.getMessage());
         }
-        if (!line.isEmpty()) {
+        if (hasReports && line.toString().startsWith(REPORT_PREFIX + "checkpoint")) {
+            dropCheckpoint("its line has no line terminator");
+        } else if (!line.isEmpty()) {
             logLine(line.toString());
         }
     }
@@ -85,16 +100,18 @@ final class TaskOutput {
             logLine(line);
             return;
         }
+        reportNanos = System.nanoTime();
         String[] parts = line.substring(REPORT_PREFIX.length()).split(" ", 2);
         String value = parts.length > 1 ? parts[1] : "";
         switch (parts[0].strip()) {
             case "ready" -> handleReady(value.strip());
             case "checkpoint" -> handleCheckpoint(ByteString.copyFromUtf8(value));
+            case "heartbeat" -> {}
             case "completed" -> {
                 completed = true;
-                onCompleted.run();
+                listener.onCompleted();
             }
-            default -> logLine("report ignored: expected ready, checkpoint or completed, got " + parts[0]);
+            default -> logLine("report ignored: expected ready, checkpoint, heartbeat or completed, got " + parts[0]);
         }
     }
 
@@ -105,16 +122,23 @@ final class TaskOutput {
             if (!reportedEndpoint.isEmpty()) {
                 endpoint = reportedEndpoint;
             }
+            listener.onReady();
             ready = true;
         }
     }
 
     private void handleCheckpoint(ByteString checkpoint) {
         if (checkpoint.isEmpty() || checkpoint.size() > MAX_CHECKPOINT_BYTES) {
-            logLine("report ignored: a checkpoint must have 1 to " + MAX_CHECKPOINT_BYTES + " bytes");
+            dropCheckpoint("it must have 1 to " + MAX_CHECKPOINT_BYTES + " bytes");
         } else {
             state = checkpoint;
+            checkpointError = "";
         }
+    }
+
+    private void dropCheckpoint(String cause) {
+        checkpointError = "the latest checkpoint was dropped: " + cause;
+        logLine(checkpointError);
     }
 
     private synchronized void logLine(String line) {
@@ -124,9 +148,10 @@ final class TaskOutput {
         }
         intervalLineCount++;
         if (intervalLineCount <= MAX_LOGGED_LINE_COUNT) {
-            log.accept(line.substring(0, Math.min(line.length(), MAX_LOGGED_LINE_LENGTH)));
+            String redacted = listener.redactSecrets(line);
+            listener.logLine(redacted.substring(0, Math.min(redacted.length(), MAX_LOGGED_LINE_LENGTH)));
         } else if (intervalLineCount == MAX_LOGGED_LINE_COUNT + 1) {
-            log.accept(
+            listener.logLine(
                     "output omitted: more than " + MAX_LOGGED_LINE_COUNT + " lines in " + LOG_INTERVAL_SECONDS + " s");
         }
     }

@@ -2,16 +2,18 @@ package io.edgebid.node.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor;
+import io.edgebid.core.worker.TaskExecutor.Activity;
 import io.edgebid.core.worker.TaskExecutor.Progress;
+import io.edgebid.node.config.ProcessExecutorConfig.Probe;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,36 +24,38 @@ import org.slf4j.LoggerFactory;
  * One execution of a command, in a PID namespace inside the watchdog's. A thread of its own does
  * everything that blocks.
  */
-final class TaskProcess implements TaskExecutor.Execution {
+final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(TaskProcess.class);
     private static final long POLL_INTERVAL_MS = 5;
 
-    private final Launch launch;
+    private final TaskLaunch launch;
     private final Watchdog watchdog;
+    private final HealthMonitor monitor;
     private final LongUnaryOperator expiryToDeadline;
+    private final AtomicBoolean modelReportsReadiness;
     private final TaskOutput output;
+    private final ProcessHealth health;
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private final CompletableFuture<Boolean> killRequest = new CompletableFuture<>();
     private boolean deadlineRemoved;
+    private boolean stopTimedOut;
     /** Accessed only on the event loop. */
     private @Nullable Progress result;
 
-    /** {@code name} identifies the execution in the log, and {@code input} is its standard input. */
-    record Launch(
-            String name,
-            List<String> command,
-            Map<String, String> environment,
-            List<Integer> slots,
-            Path workingDirectory,
-            String input,
-            String endpoint,
-            int stopTimeoutMs) {}
-
-    TaskProcess(Launch launch, Watchdog watchdog, LongUnaryOperator expiryToDeadline) {
+    /** {@code modelReportsReadiness} is shared by the executions of one model, and set by the first that gets ready. */
+    TaskProcess(
+            TaskLaunch launch,
+            Watchdog watchdog,
+            HealthMonitor monitor,
+            LongUnaryOperator expiryToDeadline,
+            AtomicBoolean modelReportsReadiness) {
         this.launch = launch;
         this.watchdog = watchdog;
+        this.monitor = monitor;
         this.expiryToDeadline = expiryToDeadline;
-        this.output = new TaskOutput(launch.slots(), launch.endpoint(), this::logLine, this::stop);
+        this.modelReportsReadiness = modelReportsReadiness;
+        this.output = new TaskOutput(launch.createEndpoint(), this);
+        this.health = new ProcessHealth(launch.model(), launch.values().port(), output);
     }
 
     /** {@code onEnded} runs on another thread, once the process and its descendants are gone. */
@@ -60,7 +64,8 @@ final class TaskProcess implements TaskExecutor.Execution {
         startThread(() -> {
             String cause;
             try {
-                cause = "the command exited with status " + runCommand();
+                int status = runCommand();
+                cause = health.getFailure().getNow(monitor.describeExit(status));
             } catch (IOException e) {
                 cause = "the command could not start: " + e.getMessage();
                 removeDeadline();
@@ -68,7 +73,7 @@ final class TaskProcess implements TaskExecutor.Execution {
                 throw new IllegalStateException("nothing interrupts this thread", e);
             }
             logLine(cause);
-            onEnded.accept(output.describeEnd(cause));
+            onEnded.accept(describeEnd(cause));
         });
     }
 
@@ -85,7 +90,35 @@ final class TaskProcess implements TaskExecutor.Execution {
 
     @Override
     public Progress getProgress() {
-        return result == null ? output.describeProgress() : result;
+        if (result != null) {
+            return result;
+        }
+        boolean reportedReady = output.isReady();
+        String notReadyReason = reportedReady ? health.getNotReadyReason() : "";
+        return new Progress(
+                reportedReady && notReadyReason.isEmpty()
+                        ? ExecutionPhase.EXECUTION_PHASE_READY
+                        : ExecutionPhase.EXECUTION_PHASE_STARTED,
+                launch.values().slots(),
+                output.getState(),
+                output.getEndpoint(),
+                notReadyReason,
+                output.getCheckpointError(),
+                "");
+    }
+
+    @Override
+    public Activity getActivity() {
+        if (health.cannotWork()) {
+            return Activity.IDLE;
+        }
+        if (output.isReady()) {
+            return Activity.WORKING;
+        }
+        // A command may report readiness only for some parameters, and then a checkpoint is its sign of work.
+        boolean loading = launch.model().startupTimeoutS() != null
+                || (modelReportsReadiness.get() && output.getState().isEmpty());
+        return loading ? Activity.IDLE : Activity.UNKNOWN;
     }
 
     @Override
@@ -99,14 +132,37 @@ final class TaskProcess implements TaskExecutor.Execution {
         stop();
     }
 
+    @Override
+    public void onReady() {
+        modelReportsReadiness.set(true);
+        health.handleReady();
+    }
+
+    @Override
+    public void onCompleted() {
+        stop();
+    }
+
+    @Override
+    public String redactSecrets(String line) {
+        return launch.secrets().redactSecrets(line);
+    }
+
+    @Override
+    public void logLine(String line) {
+        LOG.info("{}", (launch.formatName() + ": " + line).replaceAll("[\\p{Cc}&&[^\\t]]", "?"));
+    }
+
     private int runCommand() throws IOException, InterruptedException {
+        String input = launch.createInput();
         ProcessBuilder builder = Namespaces.createDetachedBuilder(Namespaces.wrapInNamespaceOf(
-                watchdog.armTimer(), Namespaces.wrapInTaskNamespace(launch.workingDirectory(), launch.command())));
-        builder.environment().putAll(launch.environment());
+                watchdog.armTimer(),
+                Namespaces.wrapInTaskNamespace(launch.workingDirectory(), launch.createCommand())));
+        builder.environment().putAll(launch.createEnvironment());
         Process wrapper = builder.start();
         Thread errorReader = startThread(() -> output.readLines(wrapper.errorReader(UTF_8), false));
         Thread reportReader = startThread(() -> {
-            writeInput(wrapper);
+            writeInput(wrapper, input);
             output.readLines(wrapper.inputReader(UTF_8), true);
         });
 
@@ -117,7 +173,9 @@ final class TaskProcess implements TaskExecutor.Execution {
             init = parent.flatMap(ChildProcesses::findChild);
         }
         if (init.isPresent()) {
-            superviseCommand(wrapper.toHandle(), parent.orElseThrow(), init.get());
+            CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
+            monitorCommand(exit, init.get());
+            stopCommand(exit, List.of(wrapper.toHandle(), parent.orElseThrow(), init.get()));
         }
         removeDeadline();
         reportReader.join();
@@ -125,19 +183,36 @@ final class TaskProcess implements TaskExecutor.Execution {
         return wrapper.waitFor();
     }
 
-    private void superviseCommand(ProcessHandle wrapper, ProcessHandle parent, ProcessHandle init)
+    /** Returns once the command has exited or must stop. */
+    private void monitorCommand(CompletableFuture<ProcessHandle> exit, ProcessHandle init) {
+        health.setInit(init);
+        monitor.addProcess(health);
+        Probe probe = launch.model().probe();
+        Thread prober = probe == null
+                ? null
+                : Thread.startVirtualThread(
+                        new ProbeLoop(probe, launch.values().expandText(probe.url()), output, health));
+        CompletableFuture.anyOf(exit, stopRequest, health.getFailure()).join();
+        monitor.removeProcess(health);
+        if (prober != null) {
+            prober.interrupt();
+        }
+    }
+
+    /** {@code wrappers} begins with the outermost. */
+    private void stopCommand(CompletableFuture<ProcessHandle> exit, List<ProcessHandle> wrappers)
             throws InterruptedException {
-        CompletableFuture<ProcessHandle> exit = wrapper.onExit();
-        CompletableFuture.anyOf(exit, stopRequest).join();
-        // Until it has started the command, init may have no handler, and the kernel would discard the signal.
-        if (!killRequest.isDone() && ChildProcesses.findChild(init).isPresent()) {
-            init.destroy();
+        ProcessHandle init = wrappers.getLast();
+        Optional<ProcessHandle> command = killRequest.isDone() ? Optional.empty() : ChildProcesses.findChild(init);
+        if (command.isPresent()) {
+            command.get().destroy();
             CompletableFuture.anyOf(exit, killRequest)
                     .completeOnTimeout(false, launch.stopTimeoutMs(), TimeUnit.MILLISECONDS)
                     .join();
+            stopTimedOut = !exit.isDone() && !killRequest.isDone();
         }
         // Outermost first, or unshare would print an error about its child's SIGKILL.
-        List.of(wrapper, parent, init).forEach(ProcessHandle::destroyForcibly);
+        wrappers.forEach(ProcessHandle::destroyForcibly);
         removeDeadline();
         // The first process of a PID namespace outlives all others.
         while (init.isAlive()) {
@@ -145,21 +220,38 @@ final class TaskProcess implements TaskExecutor.Execution {
         }
     }
 
+    private Progress describeEnd(String cause) {
+        boolean hasState = !output.getState().isEmpty()
+                || !launch.assignment().getCheckpoint().getState().isEmpty();
+        String checkpointError = output.getCheckpointError();
+        if (checkpointError.isEmpty() && stopTimedOut && hasState && !output.isCompleted()) {
+            checkpointError =
+                    "the process was killed at stop_timeout_ms, %d, so any work after its last checkpoint is lost"
+                            .formatted(launch.stopTimeoutMs());
+        }
+        return new Progress(
+                output.isCompleted()
+                        ? ExecutionPhase.EXECUTION_PHASE_COMPLETED
+                        : ExecutionPhase.EXECUTION_PHASE_STOPPED,
+                launch.values().slots(),
+                output.getState(),
+                "",
+                "",
+                checkpointError,
+                cause);
+    }
+
     private synchronized void removeDeadline() {
         deadlineRemoved = true;
         watchdog.removeDeadline(this);
     }
 
-    private void writeInput(Process wrapper) {
-        try (Writer input = wrapper.outputWriter(UTF_8)) {
-            input.write(launch.input());
+    private static void writeInput(Process wrapper, String input) {
+        try (Writer writer = wrapper.outputWriter(UTF_8)) {
+            writer.write(input);
         } catch (IOException _) {
             // A command need not read its input.
         }
-    }
-
-    private void logLine(String line) {
-        LOG.info("{}", (launch.name() + ": " + line).replaceAll("[\\p{Cc}&&[^\\t]]", "?"));
     }
 
     private static Thread startThread(Runnable action) {

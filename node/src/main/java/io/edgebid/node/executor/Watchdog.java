@@ -5,9 +5,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +19,15 @@ final class Watchdog implements AutoCloseable {
     /** The timer is always set, so a paused watchdog process dies instead of blocking {@link #armTimer} indefinitely. */
     private static final long IDLE_TIMEOUT = Timing.WORKER_LEASE;
 
-    private final List<Path> hiddenDirectories;
+    private final NavigableMap<Path, MountKind> mounts;
     private final Map<TaskProcess, Long> deadlines = new ConcurrentHashMap<>();
     private final Thread renewer = Thread.ofPlatform().daemon().name("watchdog").unstarted(this::renewTimer);
     private @Nullable Process process;
     private volatile boolean closed;
 
-    /** No task can see into {@code hiddenDirectories}, of which none may contain another. */
-    Watchdog(List<Path> hiddenDirectories) {
-        this.hiddenDirectories = hiddenDirectories;
+    /** Every task sees the file system with {@code mounts} over it. */
+    Watchdog(NavigableMap<Path, MountKind> mounts) {
+        this.mounts = mounts;
     }
 
     void start() throws IOException {
@@ -106,22 +105,8 @@ final class Watchdog implements AutoCloseable {
     }
 
     private Process startProcess() throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx16m",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                // The standard output carries the replies.
-                "-Xlog:disable",
-                "-XX:+DisplayVMOutputToStderr",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                WatchdogMain.class.getName()));
-        hiddenDirectories.forEach(directory -> command.add(directory.toString()));
-        return Namespaces.createDetachedBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
+        return Namespaces.createJvmBuilder(
+                        Namespaces.createJavaCommand(WatchdogMain.class, MountsMain.formatArguments(mounts)))
                 .start();
     }
 }

@@ -15,20 +15,15 @@ import java.util.List;
 public final class WatchdogMain {
     private WatchdogMain() {}
 
-    public static void main(String[] hiddenDirectories) throws Throwable {
+    public static void main(String[] mountArguments) throws Throwable {
         KillTimer timer = new KillTimer();
-        // Ignoring SIGCHLD makes the kernel reap the orphans that the namespace's first process inherits.
-        Process creator = startProcess(Namespaces.wrapInNodeNamespace(List.of("env", "--ignore-signal=CHLD", "cat")));
+        Process creator = Namespaces.startNodeNamespace();
         DataInputStream requests = new DataInputStream(System.in);
         DataOutputStream replies = new DataOutputStream(System.out);
         try {
             // The echo shows that both parent death signals are set.
-            creator.getOutputStream().write(0);
-            creator.getOutputStream().flush();
-            new DataInputStream(creator.getInputStream()).readByte();
-            for (String directory : hiddenDirectories) {
-                hideDirectory(creator, directory);
-            }
+            Namespaces.waitForEcho(creator);
+            createMounts(creator, List.of(mountArguments));
             replies.writeByte(0);
             replies.flush();
             for (long deadlineNanos = requests.readLong(); creator.isAlive(); deadlineNanos = requests.readLong()) {
@@ -37,22 +32,19 @@ public final class WatchdogMain {
                 replies.flush();
             }
         } catch (IOException _) {
-            // The node has exited, or the creator has and printed why.
+            // The node has exited, or a child has and printed why.
             creator.destroyForcibly();
         }
     }
 
-    private static void hideDirectory(Process creator, String directory) throws IOException, InterruptedException {
-        List<String> command = Namespaces.wrapInNamespaceOf(creator.pid(), Namespaces.createHideCommand(directory));
-        int exitStatus = startProcess(command).waitFor();
-        if (exitStatus != 0) {
-            throw new IllegalStateException("cannot hide " + directory + ": mount exited with status " + exitStatus);
+    private static void createMounts(Process creator, List<String> mountArguments)
+            throws IOException, InterruptedException {
+        List<String> command = Namespaces.createJavaCommand(MountsMain.class, mountArguments);
+        if (Namespaces.createJvmBuilder(Namespaces.wrapInNamespaceOf(creator.pid(), command))
+                        .start()
+                        .waitFor()
+                != 0) {
+            throw new IOException("cannot create the mounts");
         }
-    }
-
-    private static Process startProcess(List<String> command) throws IOException {
-        return new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
     }
 }

@@ -15,6 +15,7 @@ import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.transport.NettyEventLoop;
+import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -49,6 +51,11 @@ class ProcessExecutorTest {
     private final List<ProcessHandle> earlierProcesses =
             ProcessHandle.current().descendants().toList();
     private ProcessExecutor executor;
+
+    @BeforeAll
+    static void checkPrerequisites() {
+        Prerequisites.requireUserNamespaces();
+    }
 
     @AfterEach
     void closeExecutor() throws Exception {
@@ -173,13 +180,11 @@ class ProcessExecutorTest {
     @Test
     void taskCannotReadOrUncoverTheNodesPrivateFiles() throws Exception {
         createExecutor(
-                "umount private; umount /proc; cat private/key /proc/*/root$PWD/private/key > copy; touch private/new; id -u > user");
+                "umount private; umount /proc; cat private/key /proc/*/root$PWD/private/key > copy; touch private/new");
         new Task(1, LONG_LEASE).waitUntilEnded();
 
         assertThat(directory.resolve("copy")).isEmptyFile();
         assertThat(directory.resolve("private/new")).doesNotExist();
-        assertThat(directory.resolve("user"))
-                .hasContent(Files.getAttribute(directory, "unix:uid").toString());
     }
 
     @Test
@@ -200,9 +205,9 @@ class ProcessExecutorTest {
 
     private void createExecutor(List<String> command) throws IOException {
         Files.writeString(Files.createDirectories(directory.resolve("private")).resolve("key"), "secret");
-        Model model = new Model(command, Map.of("DEVICES", "{slots}"), null);
+        Model model = new Model(command, Map.of("DEVICES", "{slots}"), null, null, null, null, null);
         executor = new ProcessExecutor(
-                new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null),
+                new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null, null),
                 directory,
                 List.of(directory.resolve("private/key")),
                 "::1",
@@ -224,7 +229,12 @@ class ProcessExecutorTest {
     }
 
     private List<ProcessHandle> listTaskProcesses() {
-        return findProcess("timeout").descendants().toList();
+        ProcessHandle init = findProcess("nsenter")
+                .children()
+                .flatMap(ProcessHandle::children)
+                .findAny()
+                .orElseThrow();
+        return init.descendants().toList();
     }
 
     private <T> T callOnLoop(Supplier<T> action) {

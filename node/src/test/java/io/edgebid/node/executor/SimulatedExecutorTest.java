@@ -92,7 +92,7 @@ class SimulatedExecutorTest {
     }
 
     @Test
-    void assignsFreeSlotsThatAreNotExcludedAndInjectsFaultsBySlot() {
+    void assignsExcludedSlotsLastAndInjectsFaultsBySlot() {
         SimulatedExecutor faulty =
                 new SimulatedExecutor((_, slots) -> slots.contains(1) ? new Fault(3 * SECOND, 4 * SECOND) : Fault.NONE);
         Assignment assignment = Assignment.newBuilder()
@@ -103,6 +103,7 @@ class SimulatedExecutorTest {
         Supplier<Execution> starter = () -> faulty.start(assignment, 0, Long.MAX_VALUE, _ -> {});
         Execution first = starter.get();
         assertThat(starter.get().getProgress().slots()).containsExactly(2);
+        assertThat(starter.get().getProgress().slots()).containsExactly(0);
 
         first.advance(2 * SECOND, Long.MAX_VALUE);
         assertThat(first.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);

@@ -2,7 +2,6 @@ package io.edgebid.node.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.proto.ExecutionPhase;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,25 +9,26 @@ import org.junit.jupiter.api.Test;
 
 class TaskOutputTest {
     private final List<String> log = new ArrayList<>();
-    private final TaskOutput output = new TaskOutput(List.of(), "host:7500", log::add, () -> {});
+    private final TaskOutput output = new TaskOutput("host:7500", log::add);
 
     @Test
     void keepsTheLastCheckpointThatIsWholeAndWithinTheLimit() {
         String largest = "é".repeat(TaskOutput.MAX_CHECKPOINT_BYTES / 2);
         readReports("edgebid:checkpoint " + largest + "\nedgebid:checkpoint x" + largest + "\nedgebid:checkpoint torn");
 
-        assertThat(output.describeProgress().state().toStringUtf8()).isEqualTo(largest);
+        assertThat(output.getState().toStringUtf8()).isEqualTo(largest);
         assertThat(log.getFirst()).contains("1 to 4096 bytes");
+        assertThat(output.getCheckpointError()).contains("no line terminator");
     }
 
     @Test
     void takesTheEndpointOfTheFirstValidReadyReport() {
         output.readLines(new StringReader("edgebid:ready standard-error\n"), false);
         readReports("edgebid:ready two words\n");
-        assertThat(output.describeProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
+        assertThat(output.isReady()).isFalse();
 
         readReports("edgebid:ready rtsp://host/first\r\nedgebid:ready rtsp://host/second\n");
-        assertThat(output.describeProgress().endpoint()).isEqualTo("rtsp://host/first");
+        assertThat(output.getEndpoint()).isEqualTo("rtsp://host/first");
     }
 
     @Test
@@ -36,7 +36,7 @@ class TaskOutputTest {
         readReports(("x".repeat(20_000) + "\n").repeat(200) + "edgebid:ready\n");
 
         assertThat(log).hasSize(101).allMatch(line -> line.length() <= 1000);
-        assertThat(output.describeProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
+        assertThat(output.isReady()).isTrue();
     }
 
     private void readReports(String text) {

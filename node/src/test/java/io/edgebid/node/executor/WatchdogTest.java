@@ -3,19 +3,27 @@ package io.edgebid.node.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.testing.Prerequisites;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class WatchdogTest {
+    @BeforeAll
+    static void checkPrerequisites() {
+        Prerequisites.requireUserNamespaces();
+    }
+
     @Test
     void survivesAStartThatTakesLongerThanALease() throws Exception {
         List<Long> earlierPids = listWatchdogPids(List.of());
-        try (Watchdog watchdog = new Watchdog(List.of())) {
+        try (Watchdog watchdog = new Watchdog(new TreeMap<>())) {
             FutureTask<Long> creatorPid = new FutureTask<>(watchdog::armTimer);
             Thread.ofPlatform().start(creatorPid);
             while (listWatchdogPids(earlierPids).isEmpty() && !creatorPid.isDone()) {

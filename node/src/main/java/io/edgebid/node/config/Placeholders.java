@@ -1,0 +1,55 @@
+package io.edgebid.node.config;
+
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The values of the placeholders in a model's settings. Only a name in braces is a placeholder, so JSON and most shell
+ * syntax need no escape.
+ *
+ * @param host a name or an address, without brackets
+ */
+public record Placeholders(String host, int port, List<Integer> slots, long fencingToken) {
+    private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\{[A-Za-z_][\\w-]*})}|\\{([A-Za-z_][\\w-]*)}");
+    private static final Pattern HOST_IN_ADDRESS = Pattern.compile("(?<=//|@)\\{host}|\\{host}(?=:)");
+    /** Other programs' variables: a shell's ${name}, curl's %{name} and Ruby's #{name}. */
+    private static final String VARIABLE_PREFIXES = "$%#";
+
+    /** Throws {@link IllegalArgumentException} if {@code template}, the value of {@code field}, cannot be expanded. */
+    static void checkTemplate(String field, String template) {
+        try {
+            new Placeholders("", 0, List.of(), 0).expandText(template);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(field + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** An IPv6 address gets brackets where it is part of a URL or is followed by a port. */
+    public String expandText(String template) {
+        String text = host.contains(":") ? HOST_IN_ADDRESS.matcher(template).replaceAll("[$0]") : template;
+        return PLACEHOLDER.matcher(text).replaceAll(match -> Matcher.quoteReplacement(expandMatch(text, match)));
+    }
+
+    private String expandMatch(String text, MatchResult match) {
+        if (match.group(1) != null) {
+            return match.group(1);
+        }
+        return switch (match.group(2)) {
+            case "host" -> host;
+            case "port" -> Integer.toString(port);
+            case "slots" -> slots.stream().map(String::valueOf).collect(Collectors.joining(","));
+            case "fencing_token" -> Long.toString(fencingToken);
+            default -> {
+                if (match.start() > 0 && VARIABLE_PREFIXES.indexOf(text.charAt(match.start() - 1)) >= 0) {
+                    yield match.group();
+                }
+                throw new IllegalArgumentException(
+                        "unknown placeholder %1$s: expected {host}, {port}, {slots} or {fencing_token}; write {%1$s} for the text %1$s"
+                                .formatted(match.group()));
+            }
+        };
+    }
+}

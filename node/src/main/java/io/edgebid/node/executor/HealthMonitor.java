@@ -1,0 +1,67 @@
+package io.edgebid.node.executor;
+
+import io.edgebid.core.model.Timing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks all of a node's task processes on one thread, which reads the host's tables once for all of them. */
+final class HealthMonitor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+    private static final long CHECK_INTERVAL = Timing.fromMillis(1000);
+
+    private final Set<ProcessHealth> processes = ConcurrentHashMap.newKeySet();
+    private final OomKills oomKills = new OomKills(Path.of("/proc/vmstat"));
+    private volatile boolean closed;
+
+    /** {@code listeningPortsConsumer} is called on the monitor's thread after each check. */
+    void start(Consumer<BitSet> listeningPortsConsumer) {
+        Thread.ofPlatform().daemon().name("health").start(() -> {
+            while (!closed) {
+                try {
+                    listeningPortsConsumer.accept(checkProcesses());
+                } catch (IOException | RuntimeException e) {
+                    LOG.warn("cannot check the task processes", e);
+                }
+                LockSupport.parkNanos(CHECK_INTERVAL);
+            }
+        });
+    }
+
+    void addProcess(ProcessHealth health) {
+        processes.add(health);
+    }
+
+    void removeProcess(ProcessHealth health) {
+        processes.remove(health);
+    }
+
+    String describeExit(int status) {
+        return oomKills.describeExit(status, System.nanoTime());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    /** Returns the listening ports. */
+    private BitSet checkProcesses() throws IOException {
+        oomKills.update(System.nanoTime());
+        List<ProcessHealth> checked = List.copyOf(processes);
+        checked.forEach(health -> health.checkProcesses(System.nanoTime()));
+        BitSet listening = TcpPorts.readListening();
+        BitSet connected = checked.stream().anyMatch(health -> health.hasStoppedListening(listening))
+                ? TcpPorts.readConnected()
+                : new BitSet();
+        checked.forEach(health -> health.checkPort(listening, connected));
+        return listening;
+    }
+}

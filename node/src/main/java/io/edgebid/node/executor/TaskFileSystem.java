@@ -1,0 +1,234 @@
+package io.edgebid.node.executor;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.config.ProcessExecutorConfig.Model;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans what tasks see of the host's files: nothing that belongs to the node's user, except where the configuration
+ * leads, and no secret even there. The kernel's permission checks do most of that for tasks that have a user of their
+ * own. For the others, mounts hide the user's directories.
+ */
+final class TaskFileSystem {
+    private static final int STICKY = 0b1_000_000_000;
+    private static final int OTHERS_READ = 0b100;
+    private static final int OTHERS_EXECUTE = 0b001;
+
+    private final ProcessExecutorConfig config;
+    private final Path configDirectory;
+    private final Path workingDirectory;
+    private final boolean separateUser = TaskUser.isSeparate();
+    /** Hidden whatever the configuration says. */
+    private final Set<Path> nodeDirectories = new HashSet<>();
+
+    private final NavigableMap<Path, MountKind> shares = new TreeMap<>();
+    private final Set<Path> links = new HashSet<>();
+
+    /** {@code privatePaths} are the node's own secrets and data. */
+    TaskFileSystem(ProcessExecutorConfig config, Path configDirectory, List<Path> privatePaths) throws IOException {
+        this.config = config;
+        this.configDirectory = configDirectory.toAbsolutePath();
+        this.workingDirectory = resolvePath(requireNonNullElse(config.workingDirectory(), "/"));
+        if (!Files.isDirectory(workingDirectory)) {
+            throw new InvalidInputException(
+                    "process_executor: working_directory is not a directory: " + workingDirectory);
+        }
+        for (Path path : privatePaths) {
+            if (Files.isDirectory(path)) {
+                nodeDirectories.add(path.toRealPath());
+            } else {
+                // The whole directory, since a mount over a file is lost when the file is replaced.
+                nodeDirectories.add(path.toAbsolutePath().resolveSibling("").toRealPath());
+                nodeDirectories.add(path.toRealPath().resolveSibling(""));
+            }
+        }
+        nodeDirectories.addAll(listSecretDirectories());
+    }
+
+    Path getWorkingDirectory() {
+        return workingDirectory;
+    }
+
+    Path resolvePath(String path) {
+        return configDirectory.resolve(path).normalize();
+    }
+
+    /** Returns the mounts, each before those below it. */
+    NavigableMap<Path, MountKind> planMounts() throws IOException {
+        Set<Path> declaredPaths = addDeclaredShares();
+        for (Model model : config.models().values()) {
+            addModelShares(model);
+        }
+        NavigableMap<Path, MountKind> mounts = new TreeMap<>();
+        for (Path path : separateUser ? listClosedAncestors() : PrivatePaths.listUserPaths()) {
+            if (shares.keySet().stream().noneMatch(path::startsWith)) {
+                mounts.put(path, isTemporary(path) ? MountKind.TEMPORARY : MountKind.HIDDEN);
+            }
+        }
+        mounts.putAll(shares);
+        for (Path share : shares.keySet()) {
+            PrivatePaths.listSecretPaths(share).stream()
+                    .filter(path -> !declaredPaths.contains(path))
+                    .forEach(path -> mounts.put(path, MountKind.HIDDEN));
+        }
+        nodeDirectories.forEach(directory -> mounts.put(directory, MountKind.HIDDEN));
+        NavigableMap<Path, MountKind> effective = removeRedundant(mounts);
+        links.forEach(link -> effective.put(link, MountKind.LINK));
+        return effective;
+    }
+
+    static boolean isTemporary(Path path) {
+        return hasMode(path, STICKY);
+    }
+
+    private List<Path> listSecretDirectories() throws IOException {
+        List<Path> directories = new ArrayList<>();
+        for (Model model : config.models().values()) {
+            if (model.secretDirectory() != null) {
+                Path directory = resolvePath(model.secretDirectory());
+                if (!Files.isDirectory(directory) || nodeDirectories.contains(directory.toRealPath())) {
+                    throw new InvalidInputException(
+                            "process_executor: secret_directory must be a directory without the node's own files, got "
+                                    + directory);
+                }
+                directories.add(directory.toRealPath());
+            }
+        }
+        return directories;
+    }
+
+    /** Returns the real paths of {@code shared_paths}. */
+    private Set<Path> addDeclaredShares() throws IOException {
+        Set<Path> realPaths = new HashSet<>();
+        for (String name : requireNonNullElse(config.sharedPaths(), List.<String>of())) {
+            Path path = resolvePath(name);
+            if (!Files.exists(path) || path.getNameCount() == 0) {
+                throw new InvalidInputException(
+                        "process_executor: shared_paths must exist and cannot be /, got " + path);
+            }
+            checkVisible(path.toRealPath().toString());
+            realPaths.add(path.toRealPath());
+            addShare(path, MountKind.SHARED);
+        }
+        Path directory = workingDirectory.toRealPath();
+        checkVisible(directory.toString());
+        if (PrivatePaths.isWithinSecrets(directory)) {
+            throw new InvalidInputException(
+                    "process_executor: working_directory is within the generated files of a city or a cluster, which tasks cannot see: "
+                            + directory);
+        }
+        if (directory.getNameCount() > 0) {
+            addShare(workingDirectory, MountKind.SHARED);
+        }
+        return realPaths;
+    }
+
+    private void addModelShares(Model model) throws IOException {
+        model.command().forEach(this::checkVisible);
+        ModelPaths paths = new ModelPaths(model, workingDirectory);
+        for (Path path : paths.listDataPaths()) {
+            addDerivedShare(path, MountKind.SHARED);
+        }
+        for (Path path : paths.listProgramPaths()) {
+            addDerivedShare(path, MountKind.READ_ONLY);
+        }
+    }
+
+    private void addDerivedShare(Path path, MountKind kind) throws IOException {
+        Path realPath = path.toRealPath();
+        if (nodeDirectories.stream().anyMatch(realPath::startsWith) || PrivatePaths.isWithinSecrets(realPath)) {
+            return;
+        }
+        // A share gives a separate user root's rights, which a path that everyone can read does not need.
+        if (separateUser && hasMode(realPath, OTHERS_READ) && findClosedAncestor(realPath) == null) {
+            addLink(path);
+        } else {
+            addShare(path, kind);
+        }
+    }
+
+    private void addShare(Path path, MountKind kind) throws IOException {
+        // Everyone can write there already, and it holds the files of unrelated programs.
+        if (!(separateUser && isTemporary(path))) {
+            shares.putIfAbsent(path.toRealPath(), kind);
+        }
+        addLink(path);
+    }
+
+    private void addLink(Path path) throws IOException {
+        if (!path.equals(path.toRealPath())) {
+            links.add(path);
+        }
+    }
+
+    private void checkVisible(String path) {
+        for (Path hidden : nodeDirectories) {
+            if (hidden.getNameCount() == 0 || (path + "/").startsWith(hidden + "/")) {
+                throw new InvalidInputException(
+                        "process_executor: tasks cannot see %s, because %s holds the node's configuration, secrets or data; move one of them"
+                                .formatted(path, hidden));
+            }
+        }
+    }
+
+    /** Lists the directories that a separate user could not cross on its way to a share. */
+    private List<Path> listClosedAncestors() {
+        return Stream.concat(shares.keySet().stream(), links.stream())
+                .map(TaskFileSystem::findClosedAncestor)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static @Nullable Path findClosedAncestor(Path path) {
+        for (int nameCount = 1; nameCount < path.getNameCount(); nameCount++) {
+            Path ancestor = Path.of("/").resolve(path.subpath(0, nameCount));
+            if (Files.isSymbolicLink(ancestor)) {
+                break;
+            }
+            if (!hasMode(ancestor, OTHERS_EXECUTE)) {
+                return ancestor;
+            }
+        }
+        return null;
+    }
+
+    private NavigableMap<Path, MountKind> removeRedundant(NavigableMap<Path, MountKind> mounts) {
+        NavigableMap<Path, MountKind> kept = new TreeMap<>();
+        mounts.forEach((path, kind) -> {
+            MountKind outer = Stream.iterate(path, Objects::nonNull, Path::getParent)
+                    .map(kept::get)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+            boolean redundant = outer == null
+                    ? !kind.hidesHostFiles() && !separateUser
+                    : kind.hidesHostFiles() ? outer.hidesHostFiles() : outer == kind || outer == MountKind.SHARED;
+            if (!redundant) {
+                kept.put(path, kind);
+            }
+        });
+        return kept;
+    }
+
+    private static boolean hasMode(Path path, int bit) {
+        try {
+            return ((int) Files.getAttribute(path, "unix:mode") & bit) != 0;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

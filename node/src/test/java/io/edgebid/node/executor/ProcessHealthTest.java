@@ -1,0 +1,272 @@
+package io.edgebid.node.executor;
+
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_COMPLETED;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_FAILED;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_READY;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
+import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.node.executor.ProcessWorker.Task;
+import io.edgebid.testing.Prerequisites;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shell cannot listen, so the tests listen on a task's port in its place. */
+@EnabledOnOs(OS.LINUX)
+class ProcessHealthTest {
+    private static final String WAIT_FOR_FILE = "until [ -e continue ]; do sleep 0.05; done; ";
+    private static final String READY = "echo edgebid:ready; ";
+    private static final String STOPPED_CHILD = "sleep 600 & sleep 0.1; kill -STOP $!; ";
+
+    @TempDir
+    Path directory;
+
+    private final Map<String, Object> models = new HashMap<>();
+    private ProcessWorker worker;
+
+    @BeforeAll
+    static void checkPrerequisites() {
+        Prerequisites.requireUserNamespaces();
+    }
+
+    @AfterEach
+    void closeWorker() {
+        if (worker != null) {
+            worker.close();
+        }
+    }
+
+    @Test
+    void stoppedProcessOrDescendantIsNotReadyUntilItContinues() throws Exception {
+        addModel("process", READY + "(" + WAIT_FOR_FILE + "kill -CONT $$) & kill -STOP $$; sleep 600");
+        addModel("descendant", READY + STOPPED_CHILD + WAIT_FOR_FILE + "kill -CONT $!; wait");
+        addModel("healthy", READY + STOPPED_CHILD + "while sleep 0.1; do echo edgebid:checkpoint 1; done");
+        startWorker();
+        Task healthy = worker.startTask("healthy");
+        List<Task> tasks = List.of(worker.startTask("process"), worker.startTask("descendant"));
+
+        for (Task task : tasks) {
+            ExecutionStatus status = task.waitUntilNotReady();
+            assertThat(status.getPhase()).isEqualTo(EXECUTION_PHASE_STARTED);
+            assertThat(status.getNotReadyReason()).contains("stopped by a signal");
+        }
+        createContinueFile();
+
+        for (Task task : tasks) {
+            assertThat(task.waitUntilReady().getNotReadyReason()).isEmpty();
+        }
+        assertThat(healthy.listStatuses())
+                .allMatch(status -> status.getNotReadyReason().isEmpty());
+    }
+
+    @Test
+    @Tag("slow")
+    void failsOnlyIfNothingInTheTaskCanContinueIt() throws Exception {
+        addModel("process", READY + "kill -STOP $$");
+        addModel("wrapped", READY + "sh -c 'kill -STOP $$'; exit");
+        addModel("loading", "kill -STOP $$");
+        addModel("paused-helper", READY + STOPPED_CHILD + "sleep 600");
+        addModel("silent", "sleep 600");
+        addModel("no-port", READY + "sleep 600");
+        startWorker();
+        List<Task> survivors =
+                List.of(worker.startTask("paused-helper"), worker.startTask("silent"), worker.startTask("no-port"));
+        List<Task> stopped = List.of(
+                worker.startTask("process", "", 8000), worker.startTask("wrapped"), worker.startTask("loading"));
+
+        for (Task task : stopped) {
+            assertThat(task.waitUntilEnded().getFailure()).contains("stopped by a signal for 10 s");
+        }
+        Thread.sleep(2000);
+
+        assertThat(survivors)
+                .map(task -> task.listStatuses().getLast().getPhase())
+                .containsExactly(EXECUTION_PHASE_STARTED, EXECUTION_PHASE_STARTED, EXECUTION_PHASE_READY);
+    }
+
+    @Test
+    void closedPortClearsReadyUnlessAConnectionRemains() throws Exception {
+        addModel("model", WAIT_FOR_FILE + READY + "sleep 600");
+        startWorker();
+        Task closed = worker.startTask("model");
+        Task connected = worker.startTask("model");
+
+        ServerSocket closedListener = listenAs(closed);
+        ServerSocket connectedListener = listenAs(connected);
+        createContinueFile();
+        closed.waitUntilReady();
+        connected.waitUntilReady();
+        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), connectedListener.getLocalPort());
+                Socket _ = connectedListener.accept()) {
+            connectedListener.close();
+            closedListener.close();
+
+            assertThat(closed.waitUntilNotReady().getNotReadyReason())
+                    .contains("closed port " + closedListener.getLocalPort());
+            try (ServerSocket _ = listenAs(closed)) {
+                closed.waitUntilReady();
+            }
+            assertThat(connected.listStatuses())
+                    .allMatch(status -> status.getNotReadyReason().isEmpty());
+        }
+    }
+
+    @Test
+    void heartbeatTimeoutFailsAProcessThatStopsReporting() throws Exception {
+        Map<String, ?> settings = Map.of("heartbeat_timeout_s", 2);
+        addModel("hanging", READY + "sleep 600", settings);
+        addModel("beating", READY + "while sleep 0.1; do echo edgebid:heartbeat; done", settings);
+        addModel("loading", "sleep 600", settings);
+        startWorker();
+        Task beating = worker.startTask("beating");
+        Task loading = worker.startTask("loading");
+
+        assertThat(worker.startTask("hanging").waitUntilEnded().getFailure()).contains("heartbeat_timeout_s");
+        beating.waitUntilReady();
+        loading.waitForStatus(status -> status.getPhase() == EXECUTION_PHASE_STARTED);
+    }
+
+    @Test
+    void failedProbeClearsReadyAndRepeatedOnesFailTheProcess() throws Exception {
+        AtomicInteger statusCode = new AtomicInteger(200);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/health", exchange -> {
+            exchange.sendResponseHeaders(statusCode.get(), -1);
+            exchange.close();
+        });
+        server.start();
+        try {
+            addProbedModel("http", "http://{host}:" + server.getAddress().getPort() + "/health");
+            addProbedModel("tcp", "tcp://{host}:{port}");
+            startWorker();
+            Task tcp = worker.startTask("tcp");
+            Task http = worker.startTask("http");
+            http.waitUntilReady();
+
+            statusCode.set(503);
+
+            assertThat(http.waitUntilNotReady().getNotReadyReason()).contains("HTTP status 503");
+            assertThat(http.waitUntilEnded().getFailure()).contains("probe failed 2 times");
+            assertThat(tcp.waitUntilEnded().getFailure()).contains("Connection refused");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void processThatHangsBeforeReadyFailsAtTheStartupTimeoutWithNoRunningTime() throws Exception {
+        addModel("model", "sleep 600", Map.of("startup_timeout_s", 1));
+        startWorker();
+
+        ExecutionStatus status = worker.startTask("model", "", 300).waitUntilEnded();
+
+        assertThat(status.getPhase()).isEqualTo(EXECUTION_PHASE_FAILED);
+        assertThat(status.getFailure()).contains("startup_timeout_s");
+        assertThat(status.getCheckpoint().getElapsedMs()).isZero();
+    }
+
+    @Test
+    void loadingIsNotRunningTimeOnceAModelHasReportedReadiness() throws Exception {
+        addModel("loading", "sleep 1; " + READY + "sleep 1.4; echo edgebid:checkpoint worked; sleep 600");
+        addModel("silent", "sleep 600");
+        startWorker();
+        Task silent = worker.startTask("silent", "", 2000);
+
+        assertThat(worker.startTask("loading", "", 2000).waitForOutput()).isEqualTo("worked");
+        assertThat(silent.waitUntilEnded().getPhase()).isEqualTo(EXECUTION_PHASE_COMPLETED);
+
+        Task brief = worker.startTask("loading", "", 300);
+        assertThat(brief.waitUntilEnded().getPhase()).isEqualTo(EXECUTION_PHASE_COMPLETED);
+        assertThat(brief.listStatuses()).anyMatch(status -> status.getPhase() == EXECUTION_PHASE_READY);
+    }
+
+    @Test
+    void droppedCheckpointShowsInTheStatus() throws Exception {
+        String oversized = "printf 'edgebid:checkpoint %5000s\\n' x; ";
+        addModel("oversized", "echo edgebid:checkpoint old; " + oversized + "sleep 600");
+        addModel("recovering", oversized + WAIT_FOR_FILE + "echo edgebid:checkpoint new; sleep 600");
+        addModel("slow", "trap '' TERM; echo edgebid:checkpoint old; " + READY + "sleep 600");
+        addModel("stateless", "trap '' TERM; " + READY + "sleep 600");
+        startWorker();
+        Task tooLarge = worker.startTask("oversized");
+        Task recovering = worker.startTask("recovering");
+        Task slow = worker.startTask("slow");
+        Task stateless = worker.startTask("stateless");
+
+        tooLarge.waitForStatus(status -> status.getCheckpointError().contains("4096 bytes"));
+        recovering.waitForStatus(status -> status.getCheckpointError().contains("4096 bytes"));
+        slow.waitUntilReady();
+        stateless.waitUntilReady();
+        createContinueFile();
+        List.of(tooLarge, slow, stateless).forEach(Task::stop);
+
+        recovering.waitForStatus(status -> status.getCheckpointError().isEmpty());
+        assertThat(tooLarge.waitUntilEnded().getCheckpointError()).contains("4096 bytes");
+        assertThat(slow.waitUntilEnded().getCheckpointError()).contains("stop_timeout_ms");
+        assertThat(stateless.waitUntilEnded().getCheckpointError()).isEmpty();
+    }
+
+    @Test
+    void executionLimitLeavesOutPortsThatOtherProgramsUse() throws Exception {
+        addModel("model", "sleep 600");
+        ServerSocket other = new ServerSocket(0);
+        int port = other.getLocalPort();
+        worker = new ProcessWorker(directory, Map.of("models", models, "first_port", port, "last_port", port));
+
+        assertThat(worker.waitForReport(_ -> true).getMaxExecutionCount()).isEqualTo(-1);
+        other.close();
+        worker.waitForReport(report -> report.getMaxExecutionCount() == 1);
+
+        try (ServerSocket _ = listenAs(worker.startTask("model"))) {
+            Thread.sleep(1600);
+            assertThat(worker.waitForReport(_ -> true).getMaxExecutionCount()).isEqualTo(1);
+        }
+    }
+
+    private void addModel(String name, String script) {
+        addModel(name, script, Map.of());
+    }
+
+    private void addModel(String name, String script, Map<String, ?> settings) {
+        Map<String, Object> model = new HashMap<>(settings);
+        model.put("command", createShellCommand(script));
+        models.put(name, model);
+    }
+
+    private void addProbedModel(String name, String url) {
+        addModel(name, READY + "sleep 600", Map.of("probe", Map.of("url", url, "interval_s", 1, "failure_count", 2)));
+    }
+
+    private void startWorker() throws IOException {
+        worker = new ProcessWorker(directory, Map.of("models", models, "working_directory", "."));
+    }
+
+    private void createContinueFile() throws IOException {
+        Files.createFile(directory.resolve("continue"));
+    }
+
+    private static ServerSocket listenAs(Task task) throws Exception {
+        URI endpoint = URI.create("tcp://" + task.waitForStatus(_ -> true).getEndpoint());
+        return new ServerSocket(endpoint.getPort(), 1, InetAddress.getLoopbackAddress());
+    }
+}

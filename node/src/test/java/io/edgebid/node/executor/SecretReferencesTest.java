@@ -1,0 +1,35 @@
+package io.edgebid.node.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgebid.node.config.SecretFiles;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecretReferencesTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void redactsTheValuesThatItResolved() throws Exception {
+        SecretFiles.writeSecret(directory.resolve("gate"), "hunter2\r\n");
+        SecretReferences secrets = new SecretReferences(directory);
+
+        String url = secrets.resolveReferences("rtsp://admin:{secret:gate}@camera");
+
+        assertThat(url).isEqualTo("rtsp://admin:hunter2@camera");
+        assertThat(secrets.redactSecrets("cannot open " + url))
+                .isEqualTo("cannot open rtsp://admin:{secret:gate}@camera");
+    }
+
+    @Test
+    void readsOnlyPrivateFilesOfTheDirectoryItself() throws Exception {
+        SecretFiles.writePublic(directory.resolve("public"), "value");
+        SecretReferences secrets = new SecretReferences(directory);
+
+        assertThat(secrets.resolveReferences("{secret:../key} {secret:..}")).isEqualTo("{secret:../key} {secret:..}");
+        assertThatThrownBy(() -> secrets.resolveReferences("{secret:public}")).hasMessageContaining("chmod 600");
+    }
+}
