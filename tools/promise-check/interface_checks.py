@@ -87,9 +87,9 @@ class ClusterChecker:
         self.expect_status(422, "POST", "/v1/tasks", TASK | {"id": "other"}, key, 2)
         self.expect_status(422, "POST", "/v1/tasks/task/offload", None, key, 2)
         for slots, outcome in ((99, "refused"), (1, "placed")):
-            answer = self.expect_status(200, "POST", "/v1/tasks", TASK | {"id": "a/b é", "accelerator_slots": slots})
+            answer = self.expect_status(200, "POST", "/v1/tasks", TASK | {"id": "a+b é", "accelerator_slots": slots})
             self.require(answer.get("outcome") == outcome, "api.id_reuse_after_refusal", answer)
-        path = "/v1/tasks/a%2Fb%20%C3%A9"
+        path = "/v1/tasks/a%2Bb%20%C3%A9"
         self.require(wait_until(lambda: self.expect_status(200, "GET", path).get("ready"), 10), "api.ready", path)
         moved = self.expect_status(200, "POST", path + "/offload")
         self.require(moved.get("site") in ("site-1", "site-2"), "api.offload", moved)
@@ -99,7 +99,7 @@ class ClusterChecker:
                          "format.task", view)
         ended = self.expect_status(200, "POST", path + "/offload", {})
         self.require(ended.get("outcome") == "refused" and {"reason", "candidates"} <= ended.keys(), "api.offload", ended)
-        self.expect_status(409, "POST", "/v1/tasks", TASK | {"id": "a/b é"})
+        self.expect_status(409, "POST", "/v1/tasks", TASK | {"id": "a+b é"})
         leader = self.expect_status(200, "GET", "/v1/site")["leader"]
         self.require([node.index for node in self.nodes if node.get_health()["leader"]] == [leader], "api.leader", leader)
         for route in ("/v1/tasks", "/v1/holds", "/readyz"):

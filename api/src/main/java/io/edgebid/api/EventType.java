@@ -1,10 +1,8 @@
 package io.edgebid.api;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
-import com.fasterxml.jackson.annotation.JsonFormat;
 
 /** What a {@link TaskEvent} reports. */
-@JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
 public enum EventType {
     /** The origin committed a move to {@code site}. The task has not started there yet. */
     PLACED,

@@ -1,7 +1,6 @@
 package io.edgebid.api;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
-import com.fasterxml.jackson.annotation.JsonFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,6 @@ public record NodeHealth(
         boolean voter,
         @Nullable Reason reason) {
     /** Why a node is not ready. */
-    @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
     public enum Reason {
         STOPPING,
         /** No leader has been heard since the node started. */

@@ -1,7 +1,6 @@
 package io.edgebid.api;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
-import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +69,6 @@ public record TaskEvent(
             @Nullable Double repliedMs) {}
 
     /** How an {@link Offer} ended. */
-    @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
     public enum OfferResult {
         WON,
         /** The site bid, and another site or none was chosen. */

@@ -4,13 +4,22 @@ import static io.edgebid.cli.Browser.MARKUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.ClientConfig;
+import io.edgebid.api.EventType;
+import io.edgebid.api.MachineListing;
 import io.edgebid.api.Outcome;
+import io.edgebid.api.TaskEvent;
+import io.edgebid.api.TaskHistory;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
 import io.edgebid.cli.operations.DashboardCommand;
 import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskView;
 import io.edgebid.dashboard.Dashboard;
 import io.edgebid.lab.bench.AotCache;
 import io.edgebid.lab.cluster.Cluster;
@@ -28,7 +37,11 @@ import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.http.ApiConversions;
+import io.edgebid.node.http.SiteConversions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +52,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
@@ -47,7 +61,7 @@ import org.openqa.selenium.Keys;
 class BrowserTest {
     private static final String ORIGIN = "origin" + MARKUP;
     private static final String HOST = "host" + MARKUP;
-    private static final String TASK = "</script><!--task/?#%+; $1 @SCRIPT@ é" + MARKUP;
+    private static final String TASK = "<script><!--task%+; $1 @SCRIPT@ é" + MARKUP;
     private static final String MODEL = "model" + MARKUP;
     private static final City CITY = new City(
             "</script>city" + MARKUP,
@@ -97,6 +111,91 @@ class BrowserTest {
     }
 
     @Test
+    void dashboardShowsWhatIsWrongWithASiteAndATask() throws Exception {
+        SiteView site = SiteView.newBuilder()
+                .setFailingTaskCount(1)
+                .setUnreachableTaskCount(2)
+                .setDelayedMoveCount(3)
+                .setQuarantinedMachineCount(4)
+                .setQuarantinedSlotCount(5)
+                .build();
+        TaskView task = TaskView.newBuilder()
+                .setNotReadyReason(MARKUP)
+                .setUnreachableSinceUnixMillis(1)
+                .setDelayedMove(MoveCause.MOVE_CAUSE_OFFLOAD)
+                .setFailureCount(6)
+                .setLastFailure("exit 1")
+                .setCheckpointError("too large")
+                .build();
+        TaskEvent event = new TaskEvent(
+                EventType.NOT_READY,
+                "1-1",
+                "2027-01-08T00:00:00Z",
+                "gate",
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                "no heartbeat",
+                null,
+                null);
+        Map<String, Object> bodiesByPath = Map.of(
+                "/v1/site",
+                SiteConversions.toSiteStatus(site),
+                "/v1/machines",
+                new MachineListing(List.of()),
+                "/v1/events",
+                event,
+                "/v1/tasks/gate",
+                ApiConversions.toTaskStatus(task),
+                "/v1/tasks/gate/history",
+                new TaskHistory("gate", List.of(event), false));
+        HttpServer node =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
+                    byte[] body = Json.toBytes(
+                            bodiesByPath.get(exchange.getRequestURI().getPath()));
+                    exchange.sendResponseHeaders(200, body.length);
+                    exchange.getResponseBody().write(body);
+                    exchange.close();
+                });
+        node.start();
+        List<URI> urls =
+                List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort()));
+        ClientConfig city = new ClientConfig(
+                ClientConfig.VERSION,
+                null,
+                "unused",
+                List.of(new ClientConfig.Site("a", null, null, null, urls, "unused")));
+        try (ClientTransport transport = new ClientTransport(1);
+                Dashboard dashboard = new Dashboard(
+                        city, List.of(new SiteAccess("a", urls, "secret", null)), transport, 0, Map.of())) {
+            browser.openPage(dashboard.getUrl());
+            browser.waitForText("#sites", "4 machines quarantined");
+            browser.findElement("#sites button").sendKeys(Keys.ENTER);
+            browser.waitForText("#site-detail", "5 slots quarantined");
+            assertThat(browser.getText("#site-detail"))
+                    .contains("1 task failing", "2 tasks unreachable", "3 moves delayed");
+
+            browser.pressKeys("/", "gate", Keys.ENTER);
+            browser.waitForText("#task-body", "no: " + MARKUP);
+            assertThat(browser.getText("#task-body"))
+                    .contains(
+                            "unreachable since",
+                            "offload not yet started (fault)",
+                            "6 in a row, last: exit 1",
+                            "not stored: too large",
+                            "no heartbeat");
+            browser.checkNoErrorOrInjection();
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    @Tag("slow")
     void dashboardFollowsARealCity() throws Exception {
         AotCache cache = new AotCache(new NodeJvm(Main.class.getName(), List.of()), AotCache.Mode.OFF, _ -> {});
         try (Cluster cluster =

@@ -7,6 +7,10 @@ import io.edgebid.api.json.JsonFiles;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.DrainView;
+import io.edgebid.core.proto.MachineList;
+import io.edgebid.core.proto.MachineView;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.RequestError;
@@ -16,6 +20,7 @@ import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.node.config.SecretFiles;
 import io.edgebid.node.config.TokenFile;
@@ -130,6 +135,82 @@ class ClientCommandTest implements NodeService {
                 .isEqualTo(3);
         assertThat(output.toString()).contains("\"reason\":\"no_capacity\"");
         assertThat(requests.getFirst().getOffloadTaskId()).isEqualTo("@a/é+?%");
+    }
+
+    @Test
+    void saysThatAFaultDelaysTheStart() {
+        reply.setAnswer(createAnswer(Outcome.OUTCOME_PLACED)
+                .setSite("b")
+                .setFencingToken(7)
+                .setEndpoint("b:1"));
+        assertThat(runCommand("offload gate --dir DIR --site a")).isZero();
+        assertThat(output.toString()).contains("not yet started, delay: fault").doesNotContain("token", "endpoint");
+    }
+
+    @Test
+    void namesAnUnknownModel() {
+        reply.setAnswer(createAnswer(Outcome.OUTCOME_REFUSED)
+                .setReason(RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL)
+                .setModel("detctor"));
+        assertThat(runCommand(SUBMIT)).isEqualTo(3);
+        assertThat(runCommand(SUBMIT + " --dry-run")).isEqualTo(3);
+        assertThat(output.toString())
+                .contains(
+                        "gate: refused: unknown_model \"detctor\"",
+                        "gate: would be refused: unknown_model \"detctor\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TASK_STATE_CANCELLING, cancelling, true", "TASK_STATE_CANCELLED, cancelled, false"})
+    void saysWhetherACancelledTaskMayStillWork(TaskState state, String expectedState, boolean expectsWarning) {
+        reply.setTask(TaskView.newBuilder().setState(state).setSite("b"));
+        assertThat(runCommand("cancel gate --dir DIR --site a")).isZero();
+        assertThat(output.toString()).contains(expectedState);
+        assertThat(errorOutput.toString().contains("may still be working at b")).isEqualTo(expectsWarning);
+    }
+
+    @Test
+    void showsWhatIsWrongWithATask() {
+        reply.setTask(TaskView.newBuilder()
+                .setSite("b")
+                .setNotReadyReason("no heartbeat")
+                .setUnreachableSinceUnixMillis(1_000)
+                .setDelayedMove(MoveCause.MOVE_CAUSE_SUBMISSION)
+                .setCheckpointError("too large"));
+        assertThat(runCommand("status gate --dir DIR --site a")).isZero();
+        assertThat(output.toString())
+                .contains(
+                        "host unreachable since 1970-01-01T00:00:01.000Z; submission delayed (fault); not ready: no heartbeat; checkpoint not stored: too large");
+    }
+
+    @Test
+    void showsWhatIsWrongWithASiteAndItsMachines() {
+        reply.setSite(SiteView.newBuilder()
+                .setFailingTaskCount(1)
+                .setUnreachableTaskCount(2)
+                .setDelayedMoveCount(3)
+                .setQuarantinedMachineCount(4)
+                .setQuarantinedSlotCount(5));
+        assertThat(runCommand("status --dir DIR --site a")).isZero();
+        reply.setMachines(MachineList.newBuilder()
+                .addMachines(MachineView.newBuilder().setQuarantined(true).setQuarantineReason("exit 1"))
+                .addMachines(MachineView.newBuilder()
+                        .addQuarantinedSlots(2)
+                        .addQuarantinedSlots(3)
+                        .setQuarantineReason("exit 2")));
+        assertThat(runCommand("status --machines --dir DIR --site a")).isZero();
+        assertThat(output.toString())
+                .contains(
+                        "failing tasks: 1; unreachable tasks: 2; delayed moves: 3; quarantined machines: 4; quarantined slots: 5",
+                        "machine (exit 1)",
+                        "slots 2,3 (exit 2)");
+    }
+
+    @Test
+    void waitsForADrainUntilItsTasksAreReady() {
+        reply.setDrain(DrainView.newBuilder().setDraining(true).setLoadingTaskCount(2));
+        assertThat(runCommand("drain --timeout-s 1 --dir DIR --site a")).isEqualTo(3);
+        assertThat(errorOutput.toString()).contains("tasks left: 2, blocked: 0, moved but not yet ready: 2");
     }
 
     @Test

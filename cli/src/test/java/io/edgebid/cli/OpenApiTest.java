@@ -139,14 +139,12 @@ class OpenApiTest {
         assertThat(validatedRoutes).isEqualTo(operationsByRoute.keySet());
     }
 
-    /** Generators turn a union into code that rejects valid answers, and a default into a required field. */
+    /** Generators turn a union into code that rejects valid answers, require a field with a default, and ignore a default response. */
     @Test
     void usesNoKeywordThatBreaksGeneratedClients() {
-        JsonNode described = document.at("/components/schemas");
-
         assertThat(List.of("oneOf", "anyOf", "allOf", "default"))
                 .allSatisfy(keyword ->
-                        assertThat(described.findValues(keyword)).as(keyword).isEmpty());
+                        assertThat(document.findValues(keyword)).as(keyword).isEmpty());
     }
 
     /** A generated client rejects any value outside an enum, such as one that a later release adds. */
@@ -242,6 +240,7 @@ class OpenApiTest {
         }
         String[] methodAndPath = route.replaceFirst("\\{\\w+}", parameter)
                 .replace("/events", "/events?after=0")
+                .replaceFirst("/v1/task\\b.*", "$0?id=" + parameter)
                 .split(" ", 2);
         HttpResponse<Stream<String>> response = sendRequest(methodAndPath[0], methodAndPath[1], body);
         String mediaType =
@@ -254,7 +253,7 @@ class OpenApiTest {
         assertThat(response.statusCode()).as("%s: %s", route, text).isEqualTo(expectedStatus);
         JsonNode responses = operation.get("responses");
         JsonNode described =
-                responses.optional(Integer.toString(expectedStatus)).orElse(responses.get("default"));
+                responses.optional(Integer.toString(expectedStatus)).orElse(responses.get(expectedStatus / 100 + "XX"));
         JsonNode content = resolveReference(described).get("content").required(mediaType);
         JsonNode json = parseJson(mediaType.endsWith("json") ? text : Json.toText(text));
         assertThat(loadSchema(content).validate(json)).as("%s: %s", route, text).isEmpty();

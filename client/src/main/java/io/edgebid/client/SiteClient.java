@@ -22,6 +22,7 @@ import io.edgebid.api.ShedRequest;
 import io.edgebid.api.SiteStatus;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskHistory;
+import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskListing;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
@@ -99,12 +100,12 @@ public final class SiteClient {
     }
 
     public CompletableFuture<PlacementAnswer> offloadTask(String taskId, String idempotencyKey) {
-        return requestPlacement(taskId, "/v1/tasks/" + encodeId(taskId) + "/offload", null, idempotencyKey);
+        return requestPlacement(taskId, formatTaskTarget(taskId, "/offload"), null, idempotencyKey);
     }
 
     /** Moves a task back to this site, its origin. */
     public CompletableFuture<PlacementAnswer> recallTask(String taskId, String idempotencyKey) {
-        return requestPlacement(taskId, "/v1/tasks/" + encodeId(taskId) + "/recall", null, idempotencyKey);
+        return requestPlacement(taskId, formatTaskTarget(taskId, "/recall"), null, idempotencyKey);
     }
 
     /** Starts or ends the drain of {@code machine}, or of the whole site if that is null. */
@@ -131,11 +132,11 @@ public final class SiteClient {
     }
 
     public CompletableFuture<TaskStatus> cancelTask(String taskId, String idempotencyKey) {
-        return callLeader(DELETE, "/v1/tasks/" + encodeId(taskId), null, idempotencyKey, TaskStatus.class);
+        return callLeader(DELETE, formatTaskTarget(taskId, ""), null, idempotencyKey, TaskStatus.class);
     }
 
     public CompletableFuture<TaskStatus> getTask(String taskId) {
-        return queryLeader("/v1/tasks/" + encodeId(taskId), TaskStatus.class);
+        return queryLeader(formatTaskTarget(taskId, ""), TaskStatus.class);
     }
 
     /** Returns every task that was submitted to this site, fetched page by page. */
@@ -144,7 +145,7 @@ public final class SiteClient {
     }
 
     public CompletableFuture<TaskHistory> getTaskHistory(String taskId) {
-        return queryLeader("/v1/tasks/" + encodeId(taskId) + "/history", TaskHistory.class);
+        return queryLeader(formatTaskTarget(taskId, "/history"), TaskHistory.class);
     }
 
     /** Returns every retained refusal from {@code since} to before {@code until}. A null bound is open. */
@@ -290,6 +291,13 @@ public final class SiteClient {
 
     private String generateKey() {
         return keyPrefix + keyCount.incrementAndGet();
+    }
+
+    private static String formatTaskTarget(String taskId, String suffix) {
+        String encodedId = encodeId(taskId);
+        return TaskIds.isSafeInPath(taskId)
+                ? "/v1/tasks/" + encodedId + suffix
+                : "/v1/task" + suffix + "?id=" + encodedId;
     }
 
     private static String encodeId(String id) {

@@ -59,12 +59,12 @@ class SiteClientTest {
 
     @Test
     void repeatsSilentRequestWithSameKeyAndItsAge() throws Exception {
-        var answer = client.offloadTask("a/b c");
+        var answer = client.offloadTask("a+b c");
         HttpExchange original = first.takeRequest();
         HttpExchange duplicate = second.answerRequest(PLACED);
 
         assertThat(answer.join()).isEqualTo(PLACED);
-        assertThat(duplicate.getRequestURI().getRawPath()).isEqualTo("/v1/tasks/a%2Fb%20c/offload");
+        assertThat(duplicate.getRequestURI().getRawPath()).isEqualTo("/v1/tasks/a%2Bb%20c/offload");
         assertThat(getHeader(duplicate, "Authorization")).isEqualTo("Bearer secret");
         assertThat(getHeader(duplicate, ApiHeaders.IDEMPOTENCY_KEY))
                 .isNotBlank()

@@ -62,8 +62,9 @@ public final class Json {
             .build();
 
     private static final ObjectReader STRICT_READER = MAPPER.reader();
-    private static final ObjectReader TOLERANT_READER =
-            STRICT_READER.without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    private static final ObjectReader TOLERANT_READER = STRICT_READER
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .with(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE);
 
     /** Users' input rejects unknown keys; output of another version of the product may have added some. */
     public enum UnknownKeys {

@@ -1,5 +1,7 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.TaskState;
+import io.edgebid.api.TaskStatus;
 import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import java.io.IOException;
@@ -8,7 +10,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cancel",
-        description = "Stops a task permanently and releases its capacity.",
+        description = {
+            "Stops a task permanently and releases its capacity.",
+            "Its state is cancelling, and it may still work, until its stop is certain."
+        },
         footer = {"%nExample:", "  edgebid cancel gate-7 --dir runs/city --site site-000"})
 public final class CancelCommand extends IdempotentCommand {
     @Parameters(paramLabel = "TASK", description = "Task id.")
@@ -16,7 +21,13 @@ public final class CancelCommand extends IdempotentCommand {
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        printResult(connectToSite(transport).cancelTask(taskId, idempotencyKey).join(), ResultFormatter::formatTask);
+        TaskStatus task =
+                connectToSite(transport).cancelTask(taskId, idempotencyKey).join();
+        printResult(task, ResultFormatter::formatTask);
+        if (task.state() == TaskState.CANCELLING) {
+            printDiagnostic("the cancellation is recorded, but the task may still be working at " + task.site()
+                    + "; check with the status command");
+        }
         return ExitCodes.SUCCESS;
     }
 }

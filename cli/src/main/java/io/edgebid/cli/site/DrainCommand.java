@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
         name = "drain",
         description = {
             "Moves every task off a site or one of its machines, and admits none there until undrain.",
+            "It is complete when they are ready at their new locations.",
             "A task that fits nowhere else keeps running. The drain goes on after this command ends."
         },
         footer = {
@@ -26,6 +27,8 @@ import picocli.CommandLine.Option;
         })
 public final class DrainCommand extends IdempotentCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    /** Tasks move a few at a time, so a drain that makes progress has no fixed duration. */
+    private static final int STALL_TIMEOUT_S = 30;
 
     @Option(names = "--machine", paramLabel = "INDEX", description = "Drain only this machine.")
     private @Nullable Integer machine;
@@ -33,28 +36,35 @@ public final class DrainCommand extends IdempotentCommand {
     @Option(
             names = "--timeout-s",
             paramLabel = "SECONDS",
-            defaultValue = "30",
-            description = "If tasks remain after this long, list them and exit with 3. Default: ${DEFAULT-VALUE}.")
-    private int timeoutS;
+            description = "If tasks remain after this long, list them and exit with 3. Default: " + STALL_TIMEOUT_S
+                    + " s after the number of tasks last fell.")
+    private @Nullable Integer timeoutS;
 
     @Option(names = "--detach", description = "Start the drain and exit without waiting.")
     private boolean detach;
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        ApiLimits.checkRange("--timeout-s", timeoutS, 0, Integer.MAX_VALUE);
+        int waitS = timeoutS == null
+                ? STALL_TIMEOUT_S
+                : ApiLimits.checkRange("--timeout-s", timeoutS, 0, Integer.MAX_VALUE);
         SiteClient site = connectToSite(transport);
         DrainStatus status = site.setDraining(machine, true, idempotencyKey).join();
-        long deadlineNanos =
-                System.nanoTime() + Duration.ofSeconds(detach ? 0 : timeoutS).toNanos();
+        long timeoutNanos = Duration.ofSeconds(detach ? 0 : waitS).toNanos();
+        long startNanos = System.nanoTime();
+        int lowestTaskCount = status.remainingTaskCount();
         String printedProgress = "";
-        while (status.draining() && status.remainingTaskCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
+        while (status.draining() && status.remainingTaskCount() > 0 && System.nanoTime() - startNanos < timeoutNanos) {
             if (!formatProgress(status).equals(printedProgress)) {
                 printedProgress = formatProgress(status);
                 printDiagnostic(printedProgress);
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             status = site.getDrain(machine).join();
+            if (timeoutS == null && status.remainingTaskCount() < lowestTaskCount) {
+                lowestTaskCount = status.remainingTaskCount();
+                startNanos = System.nanoTime();
+            }
         }
         printResult(status, DrainCommand::formatStatus);
         return detach || (status.draining() && status.remainingTaskCount() == 0)
@@ -69,7 +79,10 @@ public final class DrainCommand extends IdempotentCommand {
         return status.remainingTaskCount() == 0
                 ? "drained"
                 : "draining; tasks left: %d, blocked: %d"
-                        .formatted(status.remainingTaskCount(), status.blockedTaskCount());
+                                .formatted(status.remainingTaskCount(), status.blockedTaskCount())
+                        + (status.loadingTaskCount() == 0
+                                ? ""
+                                : ", moved but not yet ready: " + status.loadingTaskCount());
     }
 
     private static String formatStatus(DrainStatus status) {

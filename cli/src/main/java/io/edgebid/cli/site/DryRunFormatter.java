@@ -15,7 +15,9 @@ final class DryRunFormatter {
     private DryRunFormatter() {}
 
     static String formatAnswer(DryRunAnswer answer) {
-        String result = answer.fits() ? "would be placed" : "would be refused: " + answer.reason();
+        String result = answer.fits()
+                ? "would be placed"
+                : "would be refused: " + ResultFormatter.formatRefusal(answer.reason(), answer.model());
         return TerminalText.formatTable(HEADINGS, answer.candidates(), DryRunFormatter::listCells) + "\n"
                 + TerminalText.escapeControlCharacters(answer.id() + ": " + result);
     }

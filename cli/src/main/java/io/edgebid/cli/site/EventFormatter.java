@@ -2,6 +2,7 @@ package io.edgebid.cli.site;
 
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskEvent;
+import io.edgebid.api.json.Json;
 import io.edgebid.cli.output.TerminalText;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,10 @@ final class EventFormatter {
                         ? formatField("wait_ms", event.waitMs())
                         : formatField("rtt_ms", move.rttMs())
                                 + formatField("latency_limit_ms", move.latencyLimitMs())
-                                + formatField("decision_ms", move.decisionMs()));
+                                + formatField("decision_ms", move.decisionMs()))
+                + formatField("slots", event.slots() == null ? null : ResultFormatter.formatIndexes(event.slots()))
+                + formatField("failure_count", event.failureCount())
+                + formatField("detail", event.detail() == null ? null : Json.toText(event.detail()));
         return TerminalText.escapeControlCharacters(line);
     }
 

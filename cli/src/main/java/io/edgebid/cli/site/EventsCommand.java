@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "events",
         description = {
-            "Follows the events of a site's tasks.",
+            "Follows the events of a site's tasks and machines.",
             "Prints one line each until interrupted, and resumes on another node if one fails."
         },
         footer = {
@@ -40,7 +40,9 @@ public final class EventsCommand extends QueryCommand {
             names = "--type",
             paramLabel = "TYPE",
             split = ",",
-            description = "Only these types: placed, started, ready, resumed, pending, completed, cancelled, refused.")
+            description = "Only these types: placed, started, ready, not_ready, failed, resumed, pending, cancelling,"
+                    + " cancelled, completed, refused, host_unreachable, host_reachable, checkpoint_dropped,"
+                    + " quarantined, quarantine_ended.")
     private List<EventType> types = new ArrayList<>();
 
     @Option(names = "--until-idle", description = "Exit at the first heartbeat, when no event is waiting.")

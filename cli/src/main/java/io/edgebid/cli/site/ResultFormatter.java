@@ -1,6 +1,7 @@
 package io.edgebid.cli.site;
 
 import io.edgebid.api.HoldListing;
+import io.edgebid.api.MachineListing;
 import io.edgebid.api.Outcome;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.ShedAnswer;
@@ -15,6 +16,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the API's answers for a terminal. */
@@ -23,21 +25,29 @@ final class ResultFormatter {
 
     static String formatAnswer(PlacementAnswer answer) {
         String outcome = switch (answer.outcome()) {
-            case PLACED ->
-                String.format(
-                        Locale.ROOT,
-                        "placed at %s, machine %d%s (round trip %.1f ms, rounds %d, fencing token %d%s)",
-                        answer.site(),
-                        answer.machine(),
-                        Boolean.TRUE.equals(answer.started()) ? "" : ", not yet started",
-                        answer.rttMs(),
-                        answer.roundCount(),
-                        answer.fencingToken(),
-                        answer.endpoint() == null ? "" : ", endpoint " + answer.endpoint());
-            case REFUSED -> "refused: " + answer.reason() + summarizeCandidates(answer.candidates());
+            case PLACED -> formatPlacement(answer);
+            case REFUSED ->
+                "refused: " + formatRefusal(answer.reason(), answer.model()) + summarizeCandidates(answer.candidates());
             case UNKNOWN -> "outcome unknown: " + answer.detail();
         };
         return TerminalText.escapeControlCharacters(answer.id() + ": " + outcome);
+    }
+
+    private static String formatPlacement(PlacementAnswer answer) {
+        return String.format(
+                Locale.ROOT,
+                "placed at %s, machine %d%s (round trip %.1f ms, rounds %d%s%s)",
+                answer.site(),
+                answer.machine(),
+                Boolean.TRUE.equals(answer.started()) ? "" : ", not yet started, delay: " + answer.delay(),
+                answer.rttMs(),
+                answer.roundCount(),
+                answer.fencingToken() == null ? "" : ", fencing token " + answer.fencingToken(),
+                answer.endpoint() == null ? "" : ", endpoint " + answer.endpoint());
+    }
+
+    static String formatRefusal(@Nullable String reason, @Nullable String model) {
+        return reason + (model == null ? "" : " \"" + model + "\"");
     }
 
     static String formatShedAnswer(ShedAnswer answer, int requestedCount) {
@@ -69,7 +79,8 @@ final class ResultFormatter {
                         "LIMIT_MS",
                         "FENCING_TOKEN",
                         "ENDPOINT",
-                        "FAILURES"),
+                        "FAILURES",
+                        "DETAIL"),
                 tasks,
                 task -> List.of(
                         task.id(),
@@ -81,7 +92,25 @@ final class ResultFormatter {
                         task.latencyLimitMs(),
                         task.fencingToken(),
                         Objects.toString(task.endpoint(), "-"),
-                        task.failureCount() + (task.lastFailure() == null ? "" : " (" + task.lastFailure() + ")")));
+                        task.failureCount() + (task.lastFailure() == null ? "" : " (" + task.lastFailure() + ")"),
+                        formatDetail(task)));
+    }
+
+    private static String formatDetail(TaskStatus task) {
+        StringJoiner details = new StringJoiner("; ").setEmptyValue("-");
+        if (task.hostUnreachableSince() != null) {
+            details.add("host unreachable since " + task.hostUnreachableSince());
+        }
+        if (task.delay() != null) {
+            details.add(task.delayedMove() + " delayed (" + task.delay() + ")");
+        }
+        if (task.notReadyReason() != null) {
+            details.add("not ready: " + task.notReadyReason());
+        }
+        if (task.checkpointError() != null) {
+            details.add("checkpoint not stored: " + task.checkpointError());
+        }
+        return details.toString();
     }
 
     static String formatSite(SiteStatus site) {
@@ -101,12 +130,13 @@ final class ResultFormatter {
                         "UPLINK_MBPS",
                         "PENDING",
                         "SHEDDING",
-                        "DRAINING"),
+                        "DRAINING",
+                        "PROBLEMS"),
                 sites,
                 site -> List.of(
                         site.id(),
                         site.leader(),
-                        site.voters().stream().map(String::valueOf).collect(Collectors.joining(",")),
+                        formatIndexes(site.voters()),
                         site.failureTolerance(),
                         site.availableMachineCount() + "/" + site.machineCount(),
                         formatUsage(site, SiteStatus.Amounts::acceleratorSlots),
@@ -114,7 +144,21 @@ final class ResultFormatter {
                         formatUsage(site, SiteStatus.Amounts::uplinkMbps),
                         site.pendingTaskCount(),
                         site.shedding(),
-                        formatDraining(site)));
+                        formatDraining(site),
+                        formatProblems(site)));
+    }
+
+    private static String formatProblems(SiteStatus site) {
+        StringJoiner problems = new StringJoiner("; ").setEmptyValue("-");
+        Stream.of(
+                        Map.entry("failing tasks", site.failingTaskCount()),
+                        Map.entry("unreachable tasks", site.unreachableTaskCount()),
+                        Map.entry("delayed moves", site.delayedMoveCount()),
+                        Map.entry("quarantined machines", site.quarantinedMachineCount()),
+                        Map.entry("quarantined slots", site.quarantinedSlotCount()))
+                .filter(count -> count.getValue() > 0)
+                .forEach(count -> problems.add(count.getKey() + ": " + count.getValue()));
+        return problems.toString();
     }
 
     private static String formatDraining(SiteStatus site) {
@@ -124,6 +168,32 @@ final class ResultFormatter {
         }
         site.drainingMachines().forEach(index -> targets.add(index.toString()));
         return targets.toString();
+    }
+
+    static String formatMachines(MachineListing listing) {
+        return TerminalText.formatTable(
+                List.of("MACHINE", "NODE", "AVAILABLE", "DRAINING", "FREE_SLOTS", "FREE_MEMORY_MIB", "QUARANTINED"),
+                listing.machines(),
+                machine -> List.of(
+                        machine.index(),
+                        machine.node(),
+                        machine.available(),
+                        machine.draining(),
+                        machine.freeAcceleratorSlots() + "/" + machine.acceleratorSlots(),
+                        machine.freeMemoryMib() + "/" + machine.memoryMib(),
+                        formatQuarantine(machine)));
+    }
+
+    private static String formatQuarantine(MachineListing.Machine machine) {
+        String reason = machine.quarantineReason() == null ? "" : " (" + machine.quarantineReason() + ")";
+        if (machine.quarantined()) {
+            return "machine" + reason;
+        }
+        return machine.quarantinedSlots() == null ? "-" : "slots " + formatIndexes(machine.quarantinedSlots()) + reason;
+    }
+
+    static String formatIndexes(List<Integer> indexes) {
+        return indexes.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 
     static String formatHolds(HoldListing listing) {

@@ -32,11 +32,15 @@ public final class StatusCommand extends QueryCommand {
     @Option(names = "--holds", description = "List the site's live capacity holds.")
     private boolean listsHolds;
 
+    @Option(names = "--machines", description = "List the site's machines, with their free capacity and quarantines.")
+    private boolean listsMachines;
+
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        int subjectCount = (taskId == null ? 0 : 1) + (listsTasks ? 1 : 0) + (listsHolds ? 1 : 0);
+        int subjectCount =
+                (taskId == null ? 0 : 1) + (listsTasks ? 1 : 0) + (listsHolds ? 1 : 0) + (listsMachines ? 1 : 0);
         if (subjectCount > 1) {
-            throw new IllegalArgumentException("give at most one of TASK, --tasks and --holds");
+            throw new IllegalArgumentException("give at most one of TASK, --tasks, --holds and --machines");
         }
         if (siteOptions.findCity() != null && subjectCount == 0) {
             return CityStatus.querySites(transport, siteOptions.listSites(), SiteClient::getSite)
@@ -51,6 +55,8 @@ public final class StatusCommand extends QueryCommand {
                     listing -> ResultFormatter.formatTasks(listing.tasks()));
         } else if (listsHolds) {
             printResult(client.listHolds().join(), ResultFormatter::formatHolds);
+        } else if (listsMachines) {
+            printResult(client.listMachines().join(), ResultFormatter::formatMachines);
         } else {
             printResult(client.getSite().join(), ResultFormatter::formatSite);
         }

@@ -76,18 +76,26 @@ final class SiteMonitor implements AutoCloseable {
     }
 
     private CompletableFuture<Amounts> fetchOfflineAmounts(SiteStatus site) {
-        if (site.availableMachineCount() == site.machineCount()) {
+        if (site.availableMachineCount() == site.machineCount()
+                && site.quarantinedMachineCount() == 0
+                && site.quarantinedSlotCount() == 0) {
             return CompletableFuture.completedFuture(NO_AMOUNTS);
         }
-        return client.listMachines().thenApply(listing -> {
-            List<Machine> machines = listing.machines().stream()
-                    .filter(machine -> !machine.available())
-                    .toList();
-            return new Amounts(
-                    machines.stream().mapToLong(Machine::freeAcceleratorSlots).sum(),
-                    machines.stream().mapToLong(Machine::freeMemoryMib).sum(),
-                    0);
-        });
+        return client.listMachines().thenApply(listing -> sumOfflineAmounts(listing.machines()));
+    }
+
+    static Amounts sumOfflineAmounts(List<Machine> machines) {
+        long slotCount = 0;
+        long memoryMib = 0;
+        for (Machine machine : machines) {
+            if (!machine.available() || machine.quarantined()) {
+                slotCount += machine.freeAcceleratorSlots();
+                memoryMib += machine.freeMemoryMib();
+            } else if (machine.quarantinedSlots() != null) {
+                slotCount += Math.min(machine.quarantinedSlots().size(), machine.freeAcceleratorSlots());
+            }
+        }
+        return new Amounts(slotCount, memoryMib, 0);
     }
 
     private synchronized void recordStatus(SiteStatus newStatus, Amounts newOffline) {

@@ -19,7 +19,7 @@ public record CityView(@Nullable String name, long timeMs, List<SiteView> sites,
      * One site.
      *
      * @param status the last that it answered, {@code statusAgeMs} ago
-     * @param offline the unreserved capacity of its unavailable machines
+     * @param offline the unreserved capacity of its unavailable machines, and of its quarantined machines and slots
      * @param error why the last request for its status failed
      * @param eventAgeMs since the last event or heartbeat of its stream
      */

@@ -9,6 +9,7 @@ const RESULTS = {
   lost: ["info", "bid"],
   declined: ["warning", "✕ declined"],
   no_reply: ["neutral", "no reply"],
+  unrecognized: ["neutral", "unrecognized"],
 };
 
 /** @param {Move} move */

@@ -14,15 +14,25 @@ const TONES_BY_SEVERITY = ["neutral", "info", "warning", "critical"];
  * @typedef {SiteView & {conditions: Condition[], load: number | null}} AssessedSite
  */
 
+/** @typedef {[applies: boolean, tone: Tone, symbol: string, label: string]} Rule */
+
+/** @type {(count: number, noun: string, state: string) => Rule} */
+const warnOfCount = (count, noun, state) => [count > 0, "warning", "!", `${formatQuantity(count, noun)} ${state}`];
+
 /** @type {(site: SiteView) => Condition[]} */
 const listConditions = ({ status, error, status_age_ms: statusAgeMs, event_age_ms: eventAgeMs }) => {
   if (error) return [{ tone: "critical", symbol: "✕", label: error.token_rejected ? "Token rejected" : "Unreachable" }];
   if (!status) return [{ tone: "neutral", symbol: "?", label: "Connecting" }];
   const downCount = status.machine_count - status.available_machine_count;
-  /** @type {[boolean, Tone, string, string][]} */
+  /** @type {Rule[]} */
   const rules = [
     [statusAgeMs > MAX_STATUS_AGE_MS, "warning", "!", "Stale data"],
-    [downCount > 0, "warning", "!", `${formatQuantity(downCount, "machine")} down`],
+    warnOfCount(downCount, "machine", "down"),
+    warnOfCount(status.quarantined_machine_count, "machine", "quarantined"),
+    warnOfCount(status.quarantined_slot_count, "slot", "quarantined"),
+    warnOfCount(status.unreachable_task_count, "task", "unreachable"),
+    warnOfCount(status.failing_task_count, "task", "failing"),
+    warnOfCount(status.delayed_move_count, "move", "delayed"),
     [status.pending_task_count > 0, "warning", "!", `${formatCount(status.pending_task_count)} pending`],
     [status.failure_tolerance < 1, "warning", "!", "Tolerates no crash"],
     [eventAgeMs > MAX_EVENT_AGE_MS, "warning", "!", "No event stream"],

@@ -6,9 +6,40 @@ import { formatClockTime, formatCode, formatCount, formatDuration, formatQuantit
 import { createNegotiation } from "./negotiation.js";
 
 /** @type {Record<string, Tone>} */
-const EVENT_TONES = { placed: "info", started: "good", ready: "good", refused: "warning", pending: "critical" };
+const EVENT_TONES = {
+  placed: "info",
+  started: "good",
+  ready: "good",
+  refused: "warning",
+  pending: "critical",
+  not_ready: "warning",
+  failed: "critical",
+  cancelling: "warning",
+  host_unreachable: "critical",
+  host_reachable: "good",
+  checkpoint_dropped: "warning",
+};
 const dialog = /** @type {HTMLDialogElement} */ (getElement("task"));
 let latestRequestNumber = 0;
+
+/** @param {TaskStatus} status */
+function listHealthFacts(status) {
+  const { host_unreachable_since: unreachableSince, delay, not_ready_reason: notReadyReason } = status;
+  const hasEnded = ["completed", "cancelled"].includes(status.state);
+  const readiness = status.ready ? "yes" : notReadyReason ? `no: ${notReadyReason}` : "no";
+  /** @type {[string, string | null][]} */
+  const facts = [
+    ["Ready", hasEnded ? null : readiness],
+    ["Host", unreachableSince && `unreachable since ${formatClockTime(Date.parse(unreachableSince))}`],
+    ["Delay", delay && `${status.delayed_move} not yet started (${delay})`],
+    [
+      "Failures",
+      status.failure_count ? `${formatCount(status.failure_count)} in a row, last: ${status.last_failure}` : null,
+    ],
+    ["Checkpoint", status.checkpoint_error && `not stored: ${status.checkpoint_error}`],
+  ];
+  return /** @type {[string, string][]} */ (facts.filter(([, text]) => text));
+}
 
 /** @param {TaskView} task */
 function createFacts({ origin, status }) {
@@ -27,7 +58,11 @@ function createFacts({ origin, status }) {
         ...(status.site === null ? [] : [" at ", createId(status.site), `, machine ${status.machine}`]),
       ),
     ],
-    ["Model", createSpan("", createId(status.model), ` (${status.kind}, priority ${status.priority})`)],
+    ...listHealthFacts(status),
+    [
+      "Model",
+      createSpan("", createId(status.model), ` (${status.kind ?? "unrecognized kind"}, priority ${status.priority})`),
+    ],
     [
       "Resources",
       `${formatQuantity(status.accelerator_slots, "slot")}, ${formatCount(status.memory_mib)} MiB, ${formatCount(status.uplink_mbps)} Mbit/s`,
@@ -46,6 +81,8 @@ function createEventItem({
   endpoint,
   reason,
   move,
+  detail,
+  failure_count: failureCount,
 }) {
   const details = [
     move && `${formatCode(move.cause)} · limit ${formatDuration(move.latency_limit_ms)}`,
@@ -54,8 +91,10 @@ function createEventItem({
     waitMs !== undefined && `waited ${formatDuration(waitMs)}`,
     fencingToken !== undefined && `fencing token ${fencingToken}`,
     endpoint,
+    detail,
+    failureCount !== undefined && `${formatQuantity(failureCount, "failure")} in a row`,
   ];
-  const title = createHtml("h3", {}, reason ? `${type}: ${formatCode(reason)}` : type);
+  const title = createHtml("h3", {}, formatCode(reason ? `${type}: ${reason}` : type));
   if (site !== undefined) title.append(" at ", createId(site));
   if (move?.from_site !== undefined) title.append(", from ", createId(move.from_site));
   return createHtml(

@@ -68,6 +68,11 @@ interface SiteStatus {
   machine_count: number;
   available_machine_count: number;
   pending_task_count: number;
+  failing_task_count: number;
+  unreachable_task_count: number;
+  delayed_move_count: number;
+  quarantined_machine_count: number;
+  quarantined_slot_count: number;
   failure_tolerance: number;
   shedding: boolean;
   draining: boolean;
@@ -109,7 +114,7 @@ interface CityView {
 interface Offer {
   round: number;
   site: string;
-  result: "won" | "lost" | "declined" | "no_reply";
+  result: "won" | "lost" | "declined" | "no_reply" | "unrecognized";
   price?: number;
   reason?: string;
   rtt_ms: number;
@@ -145,13 +150,23 @@ interface TaskEvent {
   wait_ms?: number;
   reason?: string;
   move?: Move;
+  detail?: string;
+  failure_count?: number;
 }
 
 interface TaskStatus {
   state: string;
   site: string | null;
   machine: number | null;
-  kind: string;
+  ready: boolean;
+  not_ready_reason: string | null;
+  host_unreachable_since: string | null;
+  delay: string | null;
+  delayed_move: string | null;
+  failure_count: number;
+  last_failure: string | null;
+  checkpoint_error: string | null;
+  kind: string | null;
   model: string;
   priority: number;
   accelerator_slots: number;

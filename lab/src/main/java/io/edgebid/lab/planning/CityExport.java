@@ -1,6 +1,7 @@
 package io.edgebid.lab.planning;
 
 import io.edgebid.api.PeerListing;
+import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.lab.scenario.City;
@@ -87,11 +88,11 @@ public final class CityExport {
     }
 
     /**
-     * Makes the task's id unique in the city. A task whose machine has no room for it, as when the sites were read
+     * Makes the task's id valid, and unique in the city. A task whose machine has no room for it, as when the sites were read
      * during a move, becomes a submission at the start of the run, and so does a pending one.
      */
     private Submit registerTask(Submit task) {
-        String id = task.task();
+        String id = TaskIds.isSafeInPath(task.task()) ? task.task() : "renamed:" + taskIds.size();
         for (int number = taskIds.size(); !taskIds.add(id); number++) {
             id = "duplicate:" + number;
         }

@@ -25,11 +25,11 @@ public record SiteSnapshot(SiteStatus status, MachineListing machines, PeerListi
                         status.resultNow(), machines.resultNow(), peers.resultNow(), tasks.resultNow()));
     }
 
-    /** A machine that is unavailable or draining keeps its index, but has no capacity. */
+    /** A machine that is unavailable, draining or quarantined keeps its index, but has no capacity. */
     CitySite toCitySite() {
         List<MachineGroup> groups = new ArrayList<>();
         for (MachineListing.Machine machine : machines.machines()) {
-            boolean isUsable = machine.available() && !machine.draining();
+            boolean isUsable = machine.available() && !machine.draining() && !machine.quarantined();
             int slots = isUsable ? machine.acceleratorSlots() : 0;
             int memoryMib = isUsable ? machine.memoryMib() : 0;
             boolean extendsGroup = !groups.isEmpty()

@@ -1,10 +1,8 @@
 package io.edgebid.lab.record;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
-import com.fasterxml.jackson.annotation.JsonFormat;
 
 /** What a client learned. An error answer that changed nothing (4xx) is {@code REFUSED}. */
-@JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
 public enum RequestOutcome {
     PLACED,
     REFUSED,

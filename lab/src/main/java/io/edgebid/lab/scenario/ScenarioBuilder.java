@@ -4,6 +4,7 @@ import static io.edgebid.api.ApiLimits.checkRange;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.api.TaskIds;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Directory;
 import io.edgebid.lab.scenario.Scenario.PinnedSubmit;
@@ -89,7 +90,7 @@ final class ScenarioBuilder {
                 throw new IllegalArgumentException("location is for the preload only, got at_ms " + submit.atMs());
             }
         }
-        if (originByTask.put(submit.toSubmission().id(), submit.site()) != null) {
+        if (originByTask.put(TaskIds.checkNewId("task", submit.toSubmission().id()), submit.site()) != null) {
             throw new IllegalArgumentException("duplicate task id " + submit.task());
         }
     }

@@ -77,6 +77,14 @@ class CityExportTest {
     }
 
     @Test
+    void renamesAStoredIdThatASubmissionMayNotHave() {
+        Scenario exported =
+                CityExport.createScenario(List.of(createSnapshot("a", "b", 4.0, createRunningTask("x/../y", "a", 0))));
+
+        assertThat(exported.preload()).extracting(task -> task.event().task()).containsExactly("renamed:0");
+    }
+
+    @Test
     void burstReportsWhatWouldBeRefusedAndWhy() {
         RunRecord record = SimulatedReplay.simulateScenario(
                 new Burst(5, 5000, "b-district").addTo(scenario, 1),

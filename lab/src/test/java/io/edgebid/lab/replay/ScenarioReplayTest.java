@@ -10,6 +10,8 @@ import io.edgebid.api.ShedAnswer;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.scenario.City;
@@ -28,6 +30,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.emulation.LinkFaults;
+import io.edgebid.node.http.ApiConversions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,6 +39,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioReplayTest {
     private static final City CITY = new City(
@@ -88,6 +93,19 @@ class ScenarioReplayTest {
         assertThat(history)
                 .extracting(HistoryLine::scheduledUs)
                 .containsOnly(history.getFirst().scheduledUs());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TASK_STATE_CANCELLING, CANCELLING",
+        "TASK_STATE_CANCELLED, CANCELLED",
+        "TASK_STATE_COMPLETED, COMPLETED"
+    })
+    void recordsTheStateThatACancelReports(TaskState state, RequestOutcome expectedOutcome) {
+        SiteReply reply = new SiteReply.Cancellation(ApiConversions.toTaskStatus(
+                TaskView.newBuilder().setState(state).build()));
+
+        assertThat(reply.toHistoryAnswer(1).outcome()).isEqualTo(expectedOutcome);
     }
 
     @Test

@@ -124,7 +124,12 @@ class ScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"x, 1, duplicate task id x", "y, 3, preload task y does not fit", "y, -1, accelerator_slots must be"})
+    @CsvSource({
+        "x, 1, duplicate task id x",
+        "a/b, 1, task must not contain",
+        "y, 3, preload task y does not fit",
+        "y, -1, accelerator_slots must be"
+    })
     void namesLineOfInvalidTask(String task, int slots, String expectedMessage) {
         assertThatThrownBy(() -> readScenario(CITY, SUBMIT.formatted("x", 1) + SUBMIT.formatted(task, slots)))
                 .hasMessageContaining("line 2: " + expectedMessage);

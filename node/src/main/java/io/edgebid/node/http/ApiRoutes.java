@@ -8,6 +8,7 @@ import io.edgebid.api.NodeHealth;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.RecoveryAnswer;
 import io.edgebid.api.ShedRequest;
+import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.proto.ClientRequest;
@@ -46,12 +47,14 @@ final class ApiRoutes {
         router.addLeaderRoute(POST, "/v1/tasks", (request, call) -> call.setSubmit(parseSubmission(request)));
         // The one POST that changes nothing.
         router.addRoute(POST, "/v1/dry-run", new Route(Role.READ_ONLY, Router.MAX_BODY_BYTES, this::predictAnswer));
-        router.addLeaderRoute(GET, "/v1/tasks/{id}", (request, call) -> call.setGetTaskId(request.parseId()));
-        router.addLeaderRoute(DELETE, "/v1/tasks/{id}", (request, call) -> call.setCancelTaskId(request.parseId()));
-        router.addLeaderRoute(
-                POST, "/v1/tasks/{id}/offload", (request, call) -> call.setOffloadTaskId(request.parseId()));
-        router.addLeaderRoute(
-                POST, "/v1/tasks/{id}/recall", (request, call) -> call.setRecallTaskId(request.parseId()));
+        TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) -> {
+            router.addLeaderRoute(GET, path, (request, call) -> call.setGetTaskId(idParser.apply(request)));
+            router.addLeaderRoute(DELETE, path, (request, call) -> call.setCancelTaskId(idParser.apply(request)));
+            router.addLeaderRoute(
+                    POST, path + "/offload", (request, call) -> call.setOffloadTaskId(idParser.apply(request)));
+            router.addLeaderRoute(
+                    POST, path + "/recall", (request, call) -> call.setRecallTaskId(idParser.apply(request)));
+        });
         router.addLeaderRoute(
                 POST,
                 "/v1/shed",
@@ -94,7 +97,9 @@ final class ApiRoutes {
     }
 
     private static SubmitTask parseSubmission(ApiRequest request) {
-        return ApiConversions.toSubmitTask(request.parseBody(TaskSubmission.class));
+        TaskSubmission task = request.parseBody(TaskSubmission.class);
+        var _ = ApiRequest.validateInput(() -> TaskIds.checkNewId("id", task.id()));
+        return ApiConversions.toSubmitTask(task);
     }
 
     private void predictAnswer(ApiRequest request, Responder responder) {

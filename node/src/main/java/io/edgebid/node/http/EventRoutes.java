@@ -33,13 +33,16 @@ final class EventRoutes {
                 "/v1/events",
                 (request, responder) -> streams.sendResponse(
                         new StreamSource(parseQuery(request, List.of("after", "task", "type"))), responder));
-        router.addRoute(GET, "/v1/tasks/{id}/history", (request, responder) -> {
-            String taskId = request.parseId();
-            service.handleRequest(
-                    ClientRequest.newBuilder().setGetHistoryTaskId(taskId).build(),
-                    reply -> LeaderReplies.sendReply(
-                            reply, _ -> EventConversions.toTaskHistory(taskId, reply.getEvents()), responder));
-        });
+        TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) ->
+                router.addRoute(GET, path + "/history", (request, responder) -> {
+                    String taskId = idParser.apply(request);
+                    service.handleRequest(
+                            ClientRequest.newBuilder()
+                                    .setGetHistoryTaskId(taskId)
+                                    .build(),
+                            reply -> LeaderReplies.sendReply(
+                                    reply, _ -> EventConversions.toTaskHistory(taskId, reply.getEvents()), responder));
+                }));
         router.addLeaderRoute(
                 GET,
                 "/v1/refusals",

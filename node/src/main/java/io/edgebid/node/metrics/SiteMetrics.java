@@ -37,6 +37,10 @@ final class SiteMetrics {
                     sink.call(pendingCount, "pending");
                 },
                 "state");
+        addGauge(
+                "assigned_tasks",
+                "Tasks of this origin that are assigned to a site, and so may have one execution each.",
+                SiteStatistics::placedTaskCount);
         addGauges(
                 "machines",
                 "Machines, by whether they can take tasks.",

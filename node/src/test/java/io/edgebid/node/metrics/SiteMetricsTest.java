@@ -1,0 +1,39 @@
+package io.edgebid.node.metrics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.SiteView;
+import io.edgebid.node.runtime.SiteStatistics;
+import org.junit.jupiter.api.Test;
+
+class SiteMetricsTest {
+    @Test
+    void exportsTheCountsOfTheSiteStatus() {
+        MetricRegistry registry = new MetricRegistry(new NodeId("a", 0));
+        SiteView view = SiteView.newBuilder()
+                .setPendingTaskCount(7)
+                .setFailingTaskCount(6)
+                .setUnreachableTaskCount(2)
+                .setDelayedMoveCount(3)
+                .setQuarantinedMachineCount(4)
+                .setQuarantinedSlotCount(5)
+                .build();
+        // Ten tasks are assigned, of which six are pending in a crash loop, and one is unassigned.
+        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 10, 1, 0, 0, 0));
+
+        assertThat(new String(registry.formatMetrics(), UTF_8)
+                        .replaceAll("node=\"0\",site=\"a\",?", "")
+                        .lines())
+                .contains(
+                        "edgebid_site_tasks{state=\"pending\"} 7.0",
+                        "edgebid_site_tasks{state=\"placed\"} 4.0",
+                        "edgebid_site_assigned_tasks{} 10.0",
+                        "edgebid_site_failing_tasks{} 6.0",
+                        "edgebid_site_unreachable_tasks{} 2.0",
+                        "edgebid_site_delayed_moves{} 3.0",
+                        "edgebid_site_quarantined_machines{} 4.0",
+                        "edgebid_site_quarantined_slots{} 5.0");
+    }
+}
