@@ -35,6 +35,10 @@ Two cases needed more. A withdrawn node with the lowest index would win every ti
 has withdrawn. And a founder saved its new group's log before installing the snapshot, which would make an unreadable log
 the newest; it now installs first.
 
+The ledger stores an unknown enum value without complaint, and the node would fail on it only once it leads. So a follower
+scans each entry and snapshot for those when it applies them, off the commit path: about 0.7 µs per row under C1, beside
+0.6 to 1.2 µs for the parse (a loop over one batch of 20 rows, on a shared machine).
+
 A failure on a leader's own entry is still fatal, since that is a defect. The random simulation fails on any withdrawal.
 
 ## Learning that all voters understand a format

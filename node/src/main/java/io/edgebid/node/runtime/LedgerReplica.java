@@ -1,7 +1,7 @@
 package io.edgebid.node.runtime;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Site;
@@ -13,6 +13,7 @@ import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.replication.InapplicableDataException;
 import io.edgebid.node.replication.Replica;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
@@ -172,10 +173,12 @@ final class LedgerReplica implements Replica {
                 site, snapshot, loop.nanoTime(), change -> observer.onCapacityChanged(change, loop.nanoTime()));
     }
 
-    private static <T> T parse(Parser<T> parser, ByteString bytes) {
+    private static <T extends Message> T parse(Parser<T> parser, ByteString bytes) {
         try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            T message = parser.parseFrom(bytes);
+            LedgerDataValidator.checkValues(message.getDescriptorForType(), bytes);
+            return message;
+        } catch (IOException e) {
             throw new IllegalStateException("the replicated log contains data that is not a ledger", e);
         }
     }

@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.WorkerRecord;
 import io.edgebid.node.platform.ManualEventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.replication.InapplicableDataException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,28 +31,43 @@ class LedgerReplicaTest {
     private final LedgerReplica replica = new LedgerReplica(
             new Site("harbor", "", 100, List.of(new Machine(0, 1, 1))), loop, new NodeObserver() {}, _ -> {}, () -> {});
 
-    static List<ByteString> listInapplicableEntries() {
-        return List.of(
-                TRUNCATED,
-                // A record whose field 1000 is set.
-                ByteString.fromHex("0a03c03e01"),
-                LedgerBatch.newBuilder()
-                        .addRecords(LedgerRecord.newBuilder().setRemoveTaskId("absent"))
-                        .build()
-                        .toByteString());
+    private static Stream<LedgerRecord.Builder> streamInapplicableRecords() {
+        UnknownFieldSet unknownChange = UnknownFieldSet.newBuilder()
+                .addField(1000, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                .build();
+        return Stream.of(
+                LedgerRecord.newBuilder().setUnknownFields(unknownChange),
+                LedgerRecord.newBuilder().setRemoveTaskId("absent"),
+                LedgerRecord.newBuilder()
+                        .setPutReservation(Reservation.newBuilder().setCauseValue(99)),
+                LedgerRecord.newBuilder()
+                        .setPutTask(TaskRecord.newBuilder()
+                                .setSpec(TaskSpec.newBuilder().setKindValue(99))),
+                LedgerRecord.newBuilder().setPutWorker(WorkerRecord.newBuilder().setNode(Integer.MAX_VALUE)));
     }
 
-    static List<ByteString> listInapplicableSnapshots() {
-        return List.of(
-                TRUNCATED,
-                Ledger.EMPTY.toBuilder()
-                        .setFormatVersion(Ledger.FORMAT_VERSION + 1)
-                        .build()
-                        .toByteString(),
-                Ledger.EMPTY.toBuilder()
-                        .addRecords(LedgerRecord.getDefaultInstance())
-                        .build()
-                        .toByteString());
+    static Stream<ByteString> listInapplicableEntries() {
+        return Stream.concat(
+                Stream.of(TRUNCATED),
+                streamInapplicableRecords()
+                        .map(record -> LedgerBatch.newBuilder()
+                                .addRecords(record)
+                                .build()
+                                .toByteString()));
+    }
+
+    static Stream<ByteString> listInapplicableSnapshots() {
+        ByteString laterFormat = Ledger.EMPTY.toBuilder()
+                .setFormatVersion(Ledger.FORMAT_VERSION + 1)
+                .build()
+                .toByteString();
+        return Stream.concat(
+                Stream.of(TRUNCATED, laterFormat),
+                streamInapplicableRecords()
+                        .map(record -> Ledger.EMPTY.toBuilder()
+                                .addRecords(record)
+                                .build()
+                                .toByteString()));
     }
 
     @ParameterizedTest
