@@ -42,6 +42,19 @@ public final class VersionedFiles {
         }
     }
 
+    /** Runs a check of what was read from {@code file}, and adds the line to its {@link IllegalArgumentException}. */
+    public static void validateContent(Path file, Runnable check) {
+        try {
+            check.run();
+        } catch (IllegalArgumentException invalid) {
+            try {
+                throw locateError(file, String.valueOf(invalid.getMessage()));
+            } catch (IOException e) {
+                throw new InvalidInputException(file + ": " + invalid.getMessage(), e);
+            }
+        }
+    }
+
     private static <T> T readValue(Path file, Class<T> type, UnknownKeys unknownKeys) throws IOException {
         try (InputStream input = Files.newInputStream(file);
                 JsonParser parser = createParser(file, input)) {

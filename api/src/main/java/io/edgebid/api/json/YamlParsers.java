@@ -38,7 +38,9 @@ final class YamlParsers {
                 }
                 if (token == JsonToken.VALUE_NUMBER_INT && getText().matches("[-+]?0[0-9_]+")) {
                     throw new JsonParseException(
-                            this, "a number must have no leading zero, which means octal in YAML, got " + getText());
+                            this,
+                            "a number must have no leading zero, which means octal in YAML, got " + getText()
+                                    + "; quote it if it is text");
                 }
                 return token;
             }

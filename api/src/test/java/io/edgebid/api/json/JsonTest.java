@@ -49,6 +49,12 @@ class JsonTest {
                 .isEqualTo(new Sample(4, Mode.READ_ONLY, null));
     }
 
+    @ParameterizedTest
+    @CsvSource({"4.00, 4", "4.0000, 4", "4096.000, 4096", "0.000, 0", "4e3, 4000"})
+    void acceptsDecimalsThatCannotHaveAThousandsSeparator(String text, int expected) {
+        assertThat(parseSample("{\"slot_count\": " + text + "}").slotCount()).isEqualTo(expected);
+    }
+
     @Test
     void writesOnlyNonNullComponents() {
         assertThat(Json.toText(new Sample(4, Mode.READ_ONLY, null)))
@@ -58,6 +64,12 @@ class JsonTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"slot_count": 4.5}                      | slot_count: must be a whole number of at most 2147483647, got 4.5
+            {"slot_count": 8.000}                    | slot_count: 8.000 is ambiguous: write 8 or 8000
+            {"slot_count": 128.000}                  | write 128 or 128000
+            {"slot_count": 131.072}                  | write 131072
+            {"slot_count": 1, "children": [{"name": 12}]}  | children[0].name: must be a string, so quote it: "12"
+            {"slot_count": 1, "children": [{"name": 1.10}]} | so quote it: "1.10"
+            {"slot_count": 1, "children": [{"name": true}]} | so quote it: "true"
             {"slot_count": 2147483648}               | got 2147483648
             {"slot_count": 1e999999999}              | must be a whole number
             {"slot_count": "4"}                      | slot_count: must be a whole number
