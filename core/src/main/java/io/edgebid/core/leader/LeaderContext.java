@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderContext {
     private static final int SEQUENCE_BITS = 36;
+    /** A restore sets the term from the wall clock, which leaves fewer bits for the sequence number. */
+    private static final int RESTORED_SEQUENCE_BITS = 24;
     /** The controller ticks far more often, so a longer gap means that the process was not running. */
     private static final long PAUSE_THRESHOLD = Timing.fromMillis(500);
 
@@ -34,6 +36,7 @@ public final class LeaderContext {
     private final Ledger ledger;
     private final RandomGenerator random;
     private final long startNanos;
+    private final int sequenceBits;
     private final TimerQueue timers = new TimerQueue();
     private final Queue<SiteMessage> localMessages = new ArrayDeque<>();
     private final SiteMessages sendableMessages = new SiteMessages();
@@ -52,7 +55,9 @@ public final class LeaderContext {
         this.startNanos = nowNanos;
         this.nowNanos = nowNanos;
         this.runningSinceNanos = nowNanos;
-        this.lastId = ledger.getTerm() << SEQUENCE_BITS;
+        this.sequenceBits =
+                ledger.getTerm() <= Long.MAX_VALUE >> SEQUENCE_BITS ? SEQUENCE_BITS : RESTORED_SEQUENCE_BITS;
+        this.lastId = ledger.getTerm() << sequenceBits;
     }
 
     public NodeId getNode() {
@@ -104,8 +109,9 @@ public final class LeaderContext {
     /** Returns an id above every id that any leader of this site has generated. */
     public long generateId() {
         lastId++;
-        if (lastId >> SEQUENCE_BITS != ledger.getTerm()) {
-            throw new IllegalStateException("term " + ledger.getTerm() + " has used all of its ids");
+        // Halfway through the ids of one term, those of the next are reserved, long before any of them is used.
+        if (Long.numberOfTrailingZeros(lastId) == sequenceBits - 1) {
+            write(LedgerRecord.newBuilder().setPutMinimumTerm((lastId >> sequenceBits) + 1));
         }
         return lastId;
     }

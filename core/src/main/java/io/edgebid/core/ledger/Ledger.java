@@ -54,6 +54,7 @@ public final class Ledger {
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
     private long term;
+    private long minimumTerm;
     private long groupEpoch;
     private long changeCount;
     private boolean loading = true;
@@ -69,6 +70,7 @@ public final class Ledger {
         this.events = new EventTable(counters.getEventHorizon(), tasks::findById);
         this.reservations = new ReservationTable(capacity, this::reportChange);
         this.term = counters.getTerm();
+        this.minimumTerm = counters.getMinimumTerm();
         this.groupEpoch = counters.getGroupEpoch();
         this.changeCount = counters.getChangeCount();
     }
@@ -111,7 +113,7 @@ public final class Ledger {
     }
 
     public void startTerm(long newGroupEpoch) {
-        term += newGroupEpoch == groupEpoch ? 1 : RECOVERY_TERM_GAP;
+        term = Math.max(term, minimumTerm) + (newGroupEpoch == groupEpoch ? 1 : RECOVERY_TERM_GAP);
         groupEpoch = newGroupEpoch;
     }
 
@@ -148,6 +150,7 @@ public final class Ledger {
             case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
+            case PUT_MINIMUM_TERM -> minimumTerm = record.getPutMinimumTerm();
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
             case CHANGE_NOT_SET ->
@@ -238,6 +241,7 @@ public final class Ledger {
     private LedgerSnapshot.Builder describeCounters() {
         return EMPTY.toBuilder()
                 .setTerm(term)
+                .setMinimumTerm(minimumTerm)
                 .setGroupEpoch(groupEpoch)
                 .setChangeCount(changeCount)
                 .setEventHorizon(events.getHorizon())

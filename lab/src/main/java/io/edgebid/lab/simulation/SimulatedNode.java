@@ -16,8 +16,11 @@ import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.runtime.SiteRestore;
 import io.edgebid.node.storage.MemoryDisk;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -136,6 +139,15 @@ public final class SimulatedNode {
     /** Saves the disk for a restart with {@link DiskState#STALE}. */
     public void backUpDisk() {
         backup = disk.copyFiles();
+    }
+
+    /** Starts a new process on the saved disk, as after an operator's restore at {@code time}. */
+    public void restoreBackup(Instant time) throws IOException {
+        reportEvent("restore");
+        process.exit();
+        disk = backup.copyFiles();
+        SiteRestore.rewriteLog(disk, settings.directory().getSite(getId().site()), InstantSource.fixed(time));
+        restart(DiskState.INTACT);
     }
 
     /** Makes every sync in the next {@code durationNanos} block until that time is over. */

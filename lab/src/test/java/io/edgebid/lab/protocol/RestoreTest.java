@@ -1,0 +1,162 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Restores a site from a backup. Its ledger then diverges from the recorded one, so the checker does not apply. */
+class RestoreTest {
+    private static final String RESTORED = "restored";
+    private static final List<String> SITES = List.of(RESTORED, "b", "c");
+    private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
+
+    private final Map<String, String> originsByTask = new LinkedHashMap<>();
+    private CityFixture city;
+    private SplittableRandom random;
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seedCount", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void tokensRiseAndEveryTaskOfTheBackupRunsOnce(int seed) throws IOException {
+        startCity(seed);
+        moveTasks();
+        city.listNodes(RESTORED).forEach(SimulatedNode::backUpDisk);
+        boolean removesSite = seed % 2 == 0;
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            String lostTask = "lost-" + restoreCount;
+            city.submitTask(RESTORED, createTask(lostTask));
+            city.offloadTask(RESTORED, lostTask);
+            moveTasks();
+            interruptSite(SITES.get(random.nextInt(SITES.size())));
+            moveTasks();
+
+            restoreSite(removesSite);
+
+            assertThat(city.listRunningSites(lostTask)).isEmpty();
+            assertEveryTaskRuns();
+            assertThat(city.submitTask(RESTORED, createTask(lostTask)).getStarted())
+                    .isTrue();
+            assertThat(city.offloadTask(RESTORED, lostTask).getStarted()).isTrue();
+            city.cancelTask(RESTORED, lostTask);
+        }
+
+        Stream.concat(originsByTask.keySet().stream(), Stream.of("lost-0", "lost-1"))
+                .forEach(taskId -> assertTokensRise(taskId, removesSite));
+        assertThat(SITES.stream()
+                        .mapToLong(site -> city.getSite(site).getCommitted().getAcceleratorSlots())
+                        .sum())
+                .isEqualTo((long) originsByTask.size() * createTask("any").getAcceleratorSlots());
+    }
+
+    @Test
+    void oneRestoredVoterChangesNothing() throws IOException {
+        startCity(1);
+        SimulatedNode voter = city.getNode(RESTORED, 0);
+        voter.backUpDisk();
+        long expectedToken = city.submitTask(RESTORED, createTask("later")).getFencingToken();
+
+        city.listNodes(RESTORED).forEach(node -> node.restart(DiskState.INTACT));
+        voter.restoreBackup(START_TIME);
+        city.advanceMillis(15_000);
+
+        assertThat(city.getTask(RESTORED, "later").getFencingToken()).isEqualTo(expectedToken + 1);
+        city.assertSafety();
+    }
+
+    private void startCity(int seed) {
+        random = new SplittableRandom(seed);
+        CityFixture.Builder builder = CityFixture.builder().setSeed(seed);
+        SITES.forEach(site -> builder.addSite(site, 3, 8));
+        city = builder.startCity();
+        for (String origin : SITES) {
+            for (int index = 0; index < 4; index++) {
+                originsByTask.put(origin + "-" + index, origin);
+                assertThat(city.submitTask(origin, createTask(origin + "-" + index))
+                                .getOutcome())
+                        .isEqualTo(Outcome.OUTCOME_PLACED);
+            }
+        }
+    }
+
+    private void moveTasks() {
+        originsByTask.forEach((taskId, origin) -> {
+            if (random.nextBoolean()) {
+                city.offloadTask(origin, taskId);
+            }
+        });
+        city.advanceMillis(random.nextInt(1000));
+    }
+
+    /** Raises start counts, terms and, if the outage is long, lease generations. */
+    private void interruptSite(String site) {
+        city.listNodes(site).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(random.nextInt(10_000));
+        city.listNodes(site).forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(12_000);
+    }
+
+    private void restoreSite(boolean removesSite) throws IOException {
+        city.listNodes(RESTORED).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(removesSite ? 8000 : random.nextInt(8000));
+        if (removesSite) {
+            for (String site : SITES.subList(1, SITES.size())) {
+                assertThat(city.awaitReply(city.startRequest(
+                                        site, ClientRequest.newBuilder().setRemoveSiteId(RESTORED)))
+                                .hasSite())
+                        .isTrue();
+            }
+        }
+        for (SimulatedNode node : city.listNodes(RESTORED)) {
+            node.restoreBackup(START_TIME.plusMillis((long) city.getTimeMillis()));
+        }
+        city.advanceMillis(20_000);
+    }
+
+    private void assertEveryTaskRuns() {
+        originsByTask.forEach((taskId, origin) -> {
+            assertThat(city.getTask(origin, taskId).getState()).as(taskId).isEqualTo(TaskState.TASK_STATE_RUNNING);
+            assertThat(city.listRunningSites(taskId))
+                    .as(taskId)
+                    .containsExactly(city.getTask(origin, taskId).getSite());
+        });
+    }
+
+    private void assertTokensRise(String taskId, boolean exclusive) {
+        List<Execution> executions = city.listExecutions(taskId).stream()
+                .sorted(Comparator.comparingLong(Execution::startUs))
+                .toList();
+        assertThat(executions)
+                .as(taskId)
+                .map(Execution::fencingToken)
+                .isSorted()
+                .doesNotHaveDuplicates();
+        if (exclusive) {
+            assertThat(executions.stream().flatMap(execution -> Stream.of(execution.startUs(), execution.endUs())))
+                    .as("starts and ends of %s", taskId)
+                    .isSorted();
+        }
+    }
+}
