@@ -2,7 +2,7 @@
 version: 1
 name: example
 
-# Without process_executor, tasks are only simulated.
+# To try a city without starting any process, replace process_executor with "simulate_tasks: true".
 process_executor:
   models:
     counter:

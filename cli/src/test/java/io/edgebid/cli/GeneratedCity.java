@@ -26,7 +26,8 @@ record GeneratedCity(Path root, List<Path> configFiles) {
     /** Site b has one machine. The API uses TLS unless {@code listenHost} is loopback. */
     static GeneratedCity generateCity(Path directory, int firstSiteMachineCount, String listenHost) throws IOException {
         Path dataDirectory = directory.resolve("data");
-        StringBuilder yaml = new StringBuilder("version: 1\ndata_directory: " + dataDirectory + "\nsites:\n");
+        StringBuilder yaml =
+                new StringBuilder("version: 1\nsimulate_tasks: true\ndata_directory: " + dataDirectory + "\nsites:\n");
         for (String site : List.of("a", "b")) {
             yaml.append("- id: %s\n  uplink_mbps: 1000\n  machines:\n".formatted(site));
             for (int index = 0; index < (site.equals("a") ? firstSiteMachineCount : 1); index++) {

@@ -65,7 +65,15 @@ final class InstalledCity implements AutoCloseable {
         Path file = root.resolve("inventory.json");
         JsonFiles.write(
                 file,
-                Map.of("version", 1, "data_directory", root.resolve("data").toString(), "sites", entries));
+                Map.of(
+                        "version",
+                        1,
+                        "simulate_tasks",
+                        true,
+                        "data_directory",
+                        root.resolve("data").toString(),
+                        "sites",
+                        entries));
         runCityCommand(0, "init " + file + " " + options);
     }
 

@@ -138,6 +138,8 @@ class InstalledCityIT {
                         .removeSite("b")
                         .handle((site, _) -> site != null)
                         .join());
+        // Accepted without --force, since the earlier replacement is live.
+        city.applyInventory("");
         city.runCommand(0, "site remove b --force --dir " + getClientDirectory());
         city.sites.remove("b");
         city.applyInventory("--force");

@@ -12,6 +12,7 @@ import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.SecretFiles;
 import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.config.TokenFile.Role;
+import io.edgebid.node.config.UnitFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -36,10 +37,13 @@ public record CityDirectory(Path root) {
      * Creates or updates the directory.
      *
      * @param replaced machines whose certificates to revoke although their host is unchanged
-     * @param force skips {@link InventoryChange#checkSafety}
+     * @param force skips the checks that protect a running city and its data
      */
     public InventoryChange applyInventory(Inventory inventory, Set<String> replaced, boolean force) throws IOException {
         if (!Files.exists(root.resolve(STATE_FILE_NAME))) {
+            if (!force) {
+                checkNoLocalData(inventory);
+            }
             return createCity(inventory, replaced);
         }
         try (FileChannel _ = acquireLock()) {
@@ -48,9 +52,21 @@ public record CityDirectory(Path root) {
                     InventoryChange.compareMembers(state.inventory().listMembers(), inventory.listMembers(), replaced);
             if (!force) {
                 change.checkSafety(state, inventory);
+                new RemovalCheck(new MachineSurvey(this, state), change.listRevoked()).checkSites();
             }
             writeFiles(state.applyInventory(inventory, change.listRevoked()));
             return change;
+        }
+    }
+
+    /** Sees only this host. Elsewhere the node refuses the data of another city. */
+    private static void checkNoLocalData(Inventory inventory) throws IOException {
+        for (Member member : inventory.listMembers()) {
+            Path data = member.getDataDirectory();
+            if (Files.exists(data) && (!Files.isReadable(data) || !FileTrees.isMissingOrEmpty(data))) {
+                throw new IllegalArgumentException(data + " holds the data of an earlier city: pass that city's"
+                        + " directory as --dir, or delete the data or choose another data_directory for a new city");
+            }
         }
     }
 
@@ -149,7 +165,8 @@ public record CityDirectory(Path root) {
                 .toList();
         TokenFile.of(tokens).write(directory.resolve(NodeFiles.TOKEN_FILE_NAME));
         SecretFiles.writePublic(directory.resolve(NodeFiles.AUTHORITY_FILE_NAME), state.formatAuthorities());
-        SecretFiles.writePublic(directory.resolve(SystemdUnit.FILE_NAME), SystemdUnit.formatUnit(member));
+        SecretFiles.writePublic(directory.resolve(UnitFile.NAME), SystemdUnit.formatUnit(member));
+        SecretFiles.writePublic(directory.resolve(AppArmorProfile.FILE_NAME), AppArmorProfile.formatProfile(member));
         linkFile(directory.resolve(NodeFiles.DIRECTORY_FILE_NAME), root.resolve(NodeFiles.DIRECTORY_FILE_NAME));
     }
 

@@ -65,7 +65,9 @@ public record CityState(
             return switch (stage) {
                 case PREPARE -> this;
                 case ACTIVATE ->
-                    credential == null || isRotating() ? this : new MachineState(generation + 1, minGeneration, null);
+                    credential == null || (isRotating() && !credential.hasExpired())
+                            ? this
+                            : new MachineState(generation + 1, minGeneration, null);
                 case FINISH -> new MachineState(generation, generation, credential);
             };
         }
@@ -81,7 +83,12 @@ public record CityState(
     }
 
     static CityState create(Inventory inventory) {
-        return new CityState(VERSION, inventory, RotatingSecret.of(generateAuthority()), Map.of(), Map.of())
+        return new CityState(
+                        VERSION,
+                        inventory,
+                        RotatingSecret.of(CertificateAuthority.generate().getCredential()),
+                        Map.of(),
+                        Map.of())
                 .issueMissingSecrets();
     }
 
@@ -94,7 +101,7 @@ public record CityState(
 
     public CityState rotateAuthority(Stage stage) {
         CityState state = new CityState(
-                VERSION, inventory, authority.advanceTo(stage, CityState::generateAuthority), tokens, machines);
+                VERSION, inventory, authority.advanceTo(stage, this::generateNextAuthority), tokens, machines);
         if (!state.authority.active().equals(authority.active())) {
             state.machines.replaceAll(
                     (_, machine) -> new MachineState(machine.generation, machine.minGeneration, null));
@@ -166,6 +173,22 @@ public record CityState(
                 .orElseThrow();
     }
 
+    public boolean hasExpiredCertificate(Member member) {
+        return getCredential(member).hasExpired();
+    }
+
+    /** Returns the site's machines that have had a certificate revoked, as every removed or replaced one has. */
+    List<String> listEverRevoked(String siteId) {
+        return machines.entrySet().stream()
+                .filter(entry -> parseSiteId(entry.getKey()).equals(siteId) && entry.getValue().minGeneration > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    static String parseSiteId(String machineName) {
+        return machineName.substring(0, machineName.lastIndexOf('.'));
+    }
+
     MachineState getMachine(Member member) {
         return machines.getOrDefault(member.getName(), new MachineState(0, 0, null));
     }
@@ -188,7 +211,8 @@ public record CityState(
         return state;
     }
 
-    private static Credential generateAuthority() {
-        return CertificateAuthority.generate().getCredential();
+    private Credential generateNextAuthority() {
+        return CertificateAuthority.generateSuccessor(authority.active().certificate())
+                .getCredential();
     }
 }

@@ -35,6 +35,7 @@ public record Inventory(
         @Nullable String dataDirectory,
         @Nullable SitePolicy policy,
         @Nullable ProcessExecutorConfig processExecutor,
+        @Nullable Boolean simulateTasks,
         List<SiteEntry> sites) {
     static final int VERSION = 1;
 
@@ -52,25 +53,47 @@ public record Inventory(
             checkSite("sites[" + entryIndex + "]", sites.get(entryIndex), policy, owners);
         }
         checkDistrictSpellings(sites.stream().map(SiteEntry::district).toList());
-        if (processExecutor == null) {
-            checkExecutors(sites);
-        }
-    }
-
-    /** A site without an executor would report real tasks as running while it only simulates them. */
-    private static void checkExecutors(List<SiteEntry> sites) {
-        List<Boolean> configured = sites.stream()
-                .map(site -> site.processExecutor != null
-                        || site.machines.stream().anyMatch(machine -> machine.processExecutor != null))
-                .toList();
-        if (configured.contains(true) && configured.contains(false)) {
-            throw new IllegalArgumentException("sites[" + configured.indexOf(false)
-                    + "]: process_executor is required, since sites[" + configured.indexOf(true) + "] has one");
-        }
     }
 
     public static Inventory read(Path file) {
-        return VersionedFiles.read(file, Inventory.class, VERSION);
+        Inventory inventory = VersionedFiles.read(file, Inventory.class, VERSION);
+        VersionedFiles.validateContent(file, inventory::checkExecution);
+        return inventory;
+    }
+
+    /** Not in the constructor, since a stored inventory that breaks these rules must still open. */
+    private void checkExecution() {
+        boolean simulated = Boolean.TRUE.equals(simulateTasks);
+        for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
+            SiteEntry site = sites.get(siteIndex);
+            for (int entryIndex = 0; entryIndex < site.machines.size(); entryIndex++) {
+                Member member = new Member(this, site, site.machines.get(entryIndex));
+                if (simulated && member.findProcessExecutor() != null) {
+                    throw new IllegalArgumentException("simulate_tasks: must not be true, since machine "
+                            + member.getName() + " has a process_executor");
+                }
+                if (!simulated && member.findProcessExecutor() == null) {
+                    throw new IllegalArgumentException("sites[" + siteIndex + "].machines[" + entryIndex + "]: machine "
+                            + member.getName() + " has no process_executor, so it could start no task: give the city,"
+                            + " site or machine one, or set simulate_tasks: true to only pretend that tasks run");
+                }
+            }
+        }
+        if (!simulated && "root".equals(user)) {
+            throw new IllegalArgumentException("user: must not be root, since tasks run as this user");
+        }
+    }
+
+    /** Returns the machines that simulate tasks without {@code simulate_tasks}. Only a stored inventory can have some. */
+    public List<String> listUndeclaredSimulators() {
+        return listMembers().stream()
+                .filter(member -> !Boolean.TRUE.equals(simulateTasks) && member.findProcessExecutor() == null)
+                .map(Member::getName)
+                .toList();
+    }
+
+    Path getDataRoot() {
+        return Path.of(requireNonNullElse(dataDirectory, "/var/lib/edgebid"));
     }
 
     /** {@code owners} has the key path of each id and address so far. */
@@ -220,7 +243,7 @@ public record Inventory(
 
         /** A subdirectory, so that a host can run several machines or be reused for another. */
         Path getDataDirectory() {
-            return Path.of(requireNonNullElse(city.dataDirectory, "/var/lib/edgebid"), getName());
+            return city.getDataRoot().resolve(getName());
         }
 
         @Nullable

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.toSet;
 
 import io.edgebid.core.model.Site;
 import io.edgebid.install.Inventory.Member;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +45,13 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
 
     /** Refuses a change that could cost a running city an outage or data. */
     void checkSafety(CityState before, Inventory after) {
+        Path oldRoot = before.inventory().getDataRoot().normalize();
+        Path newRoot = after.getDataRoot().normalize();
+        if (!oldRoot.equals(newRoot)) {
+            throw new IllegalArgumentException("data_directory has changed from " + oldRoot + " to " + newRoot
+                    + ", where every site would start empty: pass --force, then move each machine's data while its"
+                    + " node is stopped");
+        }
         Set<String> revoked = listRevoked();
         Set<String> siteIds =
                 after.sites().stream().map(Inventory.SiteEntry::id).collect(toSet());
@@ -63,13 +72,27 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
                                 + " its quorum: change one of at least three machines at a time, or pass --force if the site is not running");
             }
         }
+        after.sites().forEach(site -> checkFounders(after, site));
         for (String name : before.machines().keySet()) {
-            String siteId = name.substring(0, name.lastIndexOf('.'));
+            String siteId = CityState.parseSiteId(name);
             if (siteIds.contains(siteId) && !before.tokens().containsKey(siteId)) {
                 throw new IllegalArgumentException(
                         "site " + siteId + " was removed, and other sites may still have records of it:"
                                 + " choose a new id, or pass --force if it has kept its data or never ran");
             }
+        }
+    }
+
+    /** A site's lowest indexes found an empty site if none of them has a log and they reach no other machine. */
+    private void checkFounders(Inventory after, Inventory.SiteEntry site) {
+        List<String> names =
+                after.listMembers(site).stream().map(Member::getName).toList();
+        List<String> founders = names.stream().limit(Site.VOTER_COUNT).toList();
+        Predicate<String> isNew = name -> added.contains(name) || replaced.contains(name);
+        if (founders.stream().allMatch(isNew) && !names.stream().allMatch(isNew)) {
+            throw new IllegalArgumentException(
+                    "the lowest indexes " + founders + " are all new, so they could start site " + site.id()
+                            + " again without its data: add them one at a time, or use higher indexes");
         }
     }
 }

@@ -8,9 +8,11 @@ import io.edgebid.install.Inventory.Member;
 import io.edgebid.node.config.ConfigFiles;
 import io.edgebid.node.config.NodeConfig;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the machines of an installed city whether they run with the files that were last generated for them. */
 public record MachineSurvey(CityDirectory directory, CityState state) {
+    /** Enough for a machine to notice files that were just copied. */
+    public static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(4);
+
     /** Bounds the open connections. */
     private static final int BATCH_SIZE = 128;
 
@@ -36,15 +41,25 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
         UNKNOWN
     }
 
-    /** {@code node} is null if the machine did not answer. */
+    /**
+     * One machine's answer.
+     *
+     * @param certificateExpiry of the loaded certificate, or of the generated one if the machine did not answer
+     * @param node null if the machine did not answer
+     */
     public record MachineStatus(
             String machine,
             URI apiUrl,
             FileState files,
+            String certificateExpiry,
             @Nullable NodeInfo node,
             @Nullable String error) {
         public boolean hasLatestSecrets() {
             return files == FileState.CURRENT || files == FileState.RESTART_REQUIRED;
+        }
+
+        public boolean hasExpiredCertificate() {
+            return Instant.parse(certificateExpiry).isBefore(Instant.now());
         }
 
         public boolean isHealthy() {
@@ -54,7 +69,7 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
 
     /** Asks each member until its status meets {@code condition} or {@code timeout} has passed, and at least once. */
     public List<MachineStatus> pollMachines(List<Member> members, Predicate<MachineStatus> condition, Duration timeout)
-            throws IOException, InterruptedException {
+            throws IOException {
         long startNanos = System.nanoTime();
         Map<String, MachineStatus> statuses = new LinkedHashMap<>();
         List<Member> remaining = members;
@@ -69,7 +84,12 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
             if (remaining.isEmpty() || System.nanoTime() - startNanos >= timeout.toNanos()) {
                 return List.copyOf(statuses.values());
             }
-            Thread.sleep(RETRY_INTERVAL);
+            try {
+                Thread.sleep(RETRY_INTERVAL);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while polling the machines");
+            }
         }
     }
 
@@ -94,9 +114,20 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
         return new SiteClient(transport, access)
                 .getNode()
                 .handle((node, failure) -> node == null
-                        ? new MachineStatus(member.getName(), url, FileState.UNKNOWN, null, failure.getMessage())
+                        ? new MachineStatus(
+                                member.getName(),
+                                url,
+                                FileState.UNKNOWN,
+                                state.getCredential(member).parseExpiry().toString(),
+                                null,
+                                failure.getMessage())
                         : new MachineStatus(
-                                member.getName(), url, compareFiles(node, expectedDigest), node, node.configError()));
+                                member.getName(),
+                                url,
+                                compareFiles(node, expectedDigest),
+                                node.certificateExpiry(),
+                                node,
+                                node.configError()));
     }
 
     private static FileState compareFiles(NodeInfo node, String expectedDigest) {

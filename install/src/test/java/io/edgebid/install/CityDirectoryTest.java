@@ -79,13 +79,57 @@ class CityDirectoryTest {
         assertThatThrownBy(() -> applyInventory(TEXT.replace(".test", ".example")))
                 .hasMessageContaining("quorum");
         String removedSite = TEXT.substring(TEXT.indexOf("  - id: b")).replace("192.0.2.1", "192.0.2.2");
-        assertThatThrownBy(() -> applyInventory(TEXT.replace("id: b", "id: c") + removedSite))
-                .hasMessageContaining("site b was removed");
+        String renamed = TEXT.replace("id: b", "id: c").replace("simulate_tasks: true\n", "");
+        assertThatThrownBy(() -> applyInventory(renamed + removedSite)).hasMessageContaining("site b was removed");
         assertThatThrownBy(() -> applyInventory(TEXT, "a.9")).hasMessageContaining("existing machines");
         assertThat(readFiles()).isEqualTo(expected);
 
         Files.delete(city.root().resolve("secrets.json"));
         assertThatThrownBy(() -> applyInventory(TEXT)).hasMessageContaining("restore that file");
+    }
+
+    @Test
+    void refusesToChangeTheDataDirectory() throws IOException {
+        applyInventory(TEXT + "data_directory: /var/lib/edgebid/\n");
+
+        assertThatThrownBy(() -> applyInventory(TEXT + "data_directory: /srv/edgebid\n"))
+                .hasMessageContaining("data_directory has changed from /var/lib/edgebid to /srv/edgebid");
+    }
+
+    @Test
+    void refusesNewMachinesThatCouldFoundAnEmptySite() throws IOException {
+        city = new CityDirectory(directory.resolve("other"));
+        String text = TEXT.replace("{index: 0, host: 192", "{index: 9, host: 192");
+        applyInventory(text);
+        String machine = "{index: %1$d, host: b%1$d.test, accelerator_slots: 4, memory_mib: 64}, ";
+        String twoMore = text.replace("machines: [", "machines: [" + machine.formatted(1) + machine.formatted(2));
+
+        assertThatThrownBy(() -> applyInventory(twoMore.replace("machines: [", "machines: [" + machine.formatted(0))))
+                .hasMessageContaining("[b.0, b.1, b.2] are all new");
+        applyInventory(twoMore);
+    }
+
+    @Test
+    void refusesANewCityOnExistingDataDirectories() throws IOException {
+        Path data = Files.createDirectories(directory.resolve("data/a.1"));
+        Files.writeString(data.resolve("node-id"), "a/1\n");
+        city = new CityDirectory(directory.resolve("other"));
+
+        assertThatThrownBy(() -> applyInventory(TEXT + "data_directory: " + data.getParent()))
+                .hasMessageContaining(data + " holds the data of an earlier city");
+        assertThat(city.root().resolve("secrets.json")).doesNotExist();
+    }
+
+    @Test
+    void opensAStoredInventoryThatDoesNotDeclareItsSimulation() throws IOException {
+        Path file = city.root().resolve("secrets.json");
+        CityState expected = city.readState();
+        Files.writeString(file, Files.readString(file).replaceAll(".*simulate_tasks.*\n", ""));
+        assertThat(city.readState()).isNotEqualTo(expected);
+
+        applyInventory(TEXT);
+
+        assertThat(city.readState()).isEqualTo(expected);
     }
 
     @Test

@@ -32,6 +32,7 @@ class InventoryTest {
                 uplink_mbps: 200
                 policy: {low_watermark: 0.6}
                 machines: [{index: 0, host: 192.0.2.1, accelerator_slots: 4, memory_mib: 64}]
+            simulate_tasks: true
             """;
 
     @TempDir
@@ -62,6 +63,10 @@ class InventoryTest {
             mbps: 100    | mbps: -1            | 5  | uplink_mbps must be from 0
             slots: 8     | slots: 010          | 8  | no leading zero
             slots: 8     | slots: 8.5          | 8  | whole number
+            mib: 64      | mib: 8.000          | 10 | write 8 or 8000
+            id: b        | id: 12              | 14 | so quote it: "12"
+            id: b        | id: 007             | 14 | quote it if it is text
+            id: b        | id: 1e3             | 14 | so quote it: "1e3"
             slots: 8     | slots: 8: 9         | 8  | invalid YAML
             a0.test      | *other              | 9  | aliases are not supported
             a0.test      | a0.test:7401        | 9  | with no port
@@ -72,12 +77,36 @@ class InventoryTest {
             a2.test      | a1.test             | 12 | port 7401 of a1.test is already used
             id: b        | id: A               | 14 | site id a is already used
             id: b        | id: ../b            | 14 | id must be
-            policy: {low_watermark: 0.6} | process_executor: {models: {m: {command: [x]}}} | 4 | is required
+            policy: {low_watermark: 0.6} | process_executor: {models: {m: {command: [x]}}} | 18 | must not be true, since machine b.0 has a process_executor
+            simulate_tasks: true | ''                    | 7  | machine a.0 has no process_executor
+            simulate_tasks: true | simulate_tasks: false | 7  | set simulate_tasks: true
+            simulate_tasks: true | 'process_executor:'   | 7  | machine a.0 has no process_executor
+            simulate_tasks: true | 'process_executor: {}' | 18 | models: required key is missing
             mark: 0.6    | mark: 0.95          | 16 | low_watermark must be from 0 to 0.9
             """)
     void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {
         assertThatThrownBy(() -> readInventory("city.yaml", TEXT.replace(original, replacement)))
                 .hasMessageContainingAll("city.yaml, line " + expectedLine + ": ", expectedCause);
+    }
+
+    @Test
+    void requiresAnExecutorForEveryMachine() {
+        String executor = "process_executor: {models: {m: {command: [x]}}}";
+        String text = TEXT.replace("simulate_tasks: true", "")
+                .replace("policy: {low_watermark: 0.6}", executor)
+                .replace("host: a0.test", "host: a0.test\n        " + executor);
+
+        assertThatThrownBy(() -> readInventory("city.yaml", text))
+                .hasMessageContaining("line 12: sites[0].machines[1]: machine a.1 has no process_executor");
+    }
+
+    @Test
+    void refusesToRunTasksAsRoot() {
+        String text =
+                TEXT.replace("simulate_tasks: true", "process_executor: {models: {m: {command: [x]}}}\nuser: root");
+
+        assertThatThrownBy(() -> readInventory("city.yaml", text))
+                .hasMessageContaining("line 19: user: must not be root");
     }
 
     @Test

@@ -17,12 +17,12 @@ import io.edgebid.install.RotatingSecret.Stage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,6 +49,8 @@ public final class CityCommand {
             List<String> pendingStages) {}
 
     abstract static class Subcommand implements Callable<Integer> {
+        private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+
         @Option(
                 names = "--dir",
                 required = true,
@@ -78,6 +80,29 @@ public final class CityCommand {
                     .forEach(stage ->
                             lines.add("Once all have their files: edgebid city rotate " + stage + " --dir " + path));
             outputOptions.printResult(summary, _ -> String.join("\n", lines));
+            printWarnings(state);
+        }
+
+        private void printWarnings(CityState state) {
+            Instant now = Instant.now();
+            Instant expiry = state.findEarliestExpiry();
+            if (expiry.isBefore(now.plus(EXPIRY_WARNING_PERIOD))) {
+                boolean authorityExpiring =
+                        state.authority().active().parseExpiry().isBefore(now.plus(EXPIRY_WARNING_PERIOD));
+                outputOptions.printDiagnostic("warning: certificates %s at %s: run 'edgebid city rotate %s --dir %s'"
+                        .formatted(
+                                expiry.isBefore(now) ? "expired" : "expire",
+                                expiry,
+                                !authorityExpiring
+                                        ? "certificates activate"
+                                        : state.authority().next() == null ? "authority prepare" : "authority activate",
+                                path));
+            }
+            List<String> simulators = state.inventory().listUndeclaredSimulators();
+            if (!simulators.isEmpty()) {
+                outputOptions.printDiagnostic("warning: " + formatNames(simulators) + " only simulate tasks: add"
+                        + " process_executor or simulate_tasks: true to the inventory, and run 'edgebid city init'");
+            }
         }
     }
 
@@ -90,13 +115,14 @@ public final class CityCommand {
             return sites.isEmpty() || sites.contains(siteId);
         }
 
-        List<MachineStatus> pollMachines(Predicate<MachineStatus> condition, Duration timeout)
-                throws IOException, InterruptedException {
-            CityState state = readState();
-            List<Member> members = state.inventory().listMembers().stream()
+        List<Member> listMembers(CityState state) {
+            return state.inventory().listMembers().stream()
                     .filter(member -> isSelected(member.site().id()))
                     .toList();
-            return new MachineSurvey(new CityDirectory(path), state).pollMachines(members, condition, timeout);
+        }
+
+        MachineSurvey createSurvey(CityState state) {
+            return new MachineSurvey(new CityDirectory(path), state);
         }
 
         CityState readState() {
@@ -132,7 +158,8 @@ public final class CityCommand {
 
         @Option(
                 names = "--force",
-                description = "Accept a change that is unsafe for a running site, such as its removal.")
+                description =
+                        "Accept a change that is unsafe for a running site, such as its removal or a new data_directory.")
         private boolean force;
 
         @Override
@@ -177,9 +204,11 @@ public final class CityCommand {
         private int waitSeconds;
 
         @Override
-        public Integer call() throws IOException, InterruptedException {
+        public Integer call() throws IOException {
             Duration timeout = Duration.ofSeconds(ApiLimits.checkRange("--wait", waitSeconds, 0, MAX_WAIT_SECONDS));
-            List<MachineStatus> machines = pollMachines(MachineStatus::isHealthy, timeout);
+            CityState state = readState();
+            List<MachineStatus> machines =
+                    createSurvey(state).pollMachines(listMembers(state), MachineStatus::isHealthy, timeout);
             List<String> headings = List.of("MACHINE", "API_URL", "STATE", "ROLE", "FILES", "CERTIFICATE_EXPIRY");
             printSummary(TerminalText.formatTable(headings, machines, Status::listCells), null, machines);
             machines.stream()
@@ -190,16 +219,14 @@ public final class CityCommand {
 
         private static List<?> listCells(MachineStatus status) {
             NodeInfo node = status.node();
-            if (node == null) {
-                return List.of(status.machine(), status.apiUrl(), "unreachable", "-", "-", "-");
-            }
+            String state = node == null ? "unreachable" : node.ready() ? "ready" : "not_ready";
             return List.of(
                     status.machine(),
                     status.apiUrl(),
-                    node.ready() ? "ready" : "not_ready",
-                    node.leader() ? "leader" : node.voter() ? "voter" : "standby",
-                    TerminalText.formatConstant(status.files()),
-                    node.certificateExpiry());
+                    status.hasExpiredCertificate() ? "expired" : state,
+                    node == null ? "-" : node.leader() ? "leader" : node.voter() ? "voter" : "standby",
+                    node == null ? "-" : TerminalText.formatConstant(status.files()),
+                    status.certificateExpiry());
         }
     }
 
@@ -212,8 +239,6 @@ public final class CityCommand {
             footer = {"%nExamples:", Rotate.EXAMPLE, "  edgebid city rotate tokens prepare --dir city --site harbor"})
     static final class Rotate extends SurveyingSubcommand {
         static final String EXAMPLE = "  edgebid city rotate certificates activate --dir city";
-        /** Enough for a machine to notice files that were just copied. */
-        private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(4);
 
         enum Secret {
             CERTIFICATES,
@@ -234,7 +259,7 @@ public final class CityCommand {
         private boolean force;
 
         @Override
-        public Integer call() throws IOException, InterruptedException {
+        public Integer call() throws IOException {
             if (secret == Secret.AUTHORITY && !sites.isEmpty()) {
                 throw new IllegalArgumentException(
                         "--site does not apply to the authority, which the whole city shares");
@@ -250,18 +275,25 @@ public final class CityCommand {
             };
             boolean changed = !rotated.equals(state);
             if (changed && !force) {
-                checkPreviousStage();
+                checkPreviousStage(state);
             }
             new CityDirectory(path).replaceState(state, rotated);
             printSummary(changed ? "Generated the files of this stage." : "This stage changes nothing.", null, null);
             return ExitCodes.SUCCESS;
         }
 
-        private void checkPreviousStage() throws IOException, InterruptedException {
-            List<String> lagging = pollMachines(MachineStatus::hasLatestSecrets, RELOAD_TIMEOUT).stream()
-                    .filter(status -> !status.hasLatestSecrets())
-                    .map(MachineStatus::machine)
+        private void checkPreviousStage(CityState state) throws IOException {
+            // No client can verify a machine whose generated certificate has expired, and it is cut off already.
+            List<Member> members = listMembers(state).stream()
+                    .filter(member -> !state.hasExpiredCertificate(member))
                     .toList();
+            List<String> lagging =
+                    createSurvey(state)
+                            .pollMachines(members, MachineStatus::hasLatestSecrets, MachineSurvey.RELOAD_TIMEOUT)
+                            .stream()
+                            .filter(status -> !status.hasLatestSecrets())
+                            .map(MachineStatus::machine)
+                            .toList();
             if (!lagging.isEmpty()) {
                 throw new IOException("nothing changed, since these machines do not confirm their latest files: "
                         + formatNames(lagging) + "; see 'edgebid city status --dir " + path + "', or pass --force");

@@ -31,7 +31,7 @@ final class ClusterGenerator {
 
     private final String token;
     private final String readOnlyToken;
-    private final CertificateAuthority authority = CertificateAuthority.generate();
+    private CertificateAuthority authority = CertificateAuthority.generate();
 
     ClusterGenerator(ClusterSpec spec, Map<NodeId, NodeAddress> addresses, String token) {
         this.spec = spec;
@@ -44,6 +44,10 @@ final class ClusterGenerator {
 
     /** Writes everything that {@code nodes} need, and no other node's key. */
     void writeHost(ClusterDirectory directory, List<NodeId> nodes) throws IOException {
+        if (Files.exists(directory.getAuthorityFile())) {
+            // The nodes of a stopped city refuse to open their data for another city.
+            authority = CertificateAuthority.generateSuccessor(Files.readString(directory.getAuthorityFile()));
+        }
         Map<NodeId, String> peerAddresses = new HashMap<>();
         addresses.forEach((node, address) -> peerAddresses.put(node, address.formatPeerAddress()));
         Files.write(directory.getDirectoryFile(), Json.toBytes(DirectoryFile.of(spec.directory(), peerAddresses)));

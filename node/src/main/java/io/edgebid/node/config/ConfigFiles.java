@@ -12,7 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A node's configuration file and the files that it names. */
+/** A node's configuration file, the files that it names, and its systemd unit, which may be missing. */
 public record ConfigFiles(List<Path> paths) {
     public static ConfigFiles of(Path file, NodeConfig config) {
         NodeConfig.Tls tls = config.tls();
@@ -22,7 +22,8 @@ public record ConfigFiles(List<Path> paths) {
                         config.apiTokenFile(),
                         tls.authorityFile(),
                         tls.certificateFile(),
-                        tls.privateKeyFile())
+                        tls.privateKeyFile(),
+                        UnitFile.NAME)
                 .map(file::resolveSibling)
                 .toList());
     }
@@ -30,7 +31,7 @@ public record ConfigFiles(List<Path> paths) {
     /** Returns the SHA-256 digest of the contents, by which an operator sees which files a node has loaded. */
     public String computeDigest() throws IOException {
         MessageDigest digest = Sha256.createDigest();
-        for (Path path : paths) {
+        for (Path path : paths.stream().filter(Files::exists).toList()) {
             try (InputStream input = new DigestInputStream(Files.newInputStream(path), digest)) {
                 input.transferTo(OutputStream.nullOutputStream());
             }

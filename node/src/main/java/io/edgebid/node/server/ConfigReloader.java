@@ -19,11 +19,19 @@ final class ConfigReloader {
     private static final Duration QUIET_PERIOD = Duration.ofMillis(200);
 
     private final ConfigFiles files;
+    private final String runningUnitDigest;
+    private final DataDirectory dataDirectory;
     private final Consumer<LoadedConfig> onLoaded;
     private ResolvedConfig config;
     private volatile @Nullable String error;
 
-    ConfigReloader(ResolvedConfig config, Consumer<LoadedConfig> onLoaded) {
+    ConfigReloader(
+            ResolvedConfig config,
+            String runningUnitDigest,
+            DataDirectory dataDirectory,
+            Consumer<LoadedConfig> onLoaded) {
+        this.runningUnitDigest = runningUnitDigest;
+        this.dataDirectory = dataDirectory;
         this.config = config;
         this.files = config.listFiles();
         this.onLoaded = onLoaded;
@@ -61,8 +69,9 @@ final class ConfigReloader {
 
     private void reloadFiles(List<Object> expectedAttributes) {
         try {
-            LoadedConfig loaded = LoadedConfig.load(config.reloadDirectory());
+            LoadedConfig loaded = LoadedConfig.load(config.reloadDirectory(), runningUnitDigest);
             if (files.readAttributes().equals(expectedAttributes)) {
+                dataDirectory.claimOwnership(loaded.toDataOwner());
                 config = loaded.config();
                 error = null;
                 onLoaded.accept(loaded);

@@ -1,26 +1,34 @@
 package io.edgebid.node.server;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.edgebid.api.json.InvalidInputException;
-import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
 import io.edgebid.node.platform.Disk;
+import io.edgebid.node.runtime.SiteRestore;
 import io.edgebid.node.storage.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A data directory that belongs to one node and is locked by this process. The lock ends with the process. */
 final class DataDirectory implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final String RESTORED_FILE_NAME = "restored";
+
     private final Path directory;
+    private final CopyDetector copyDetector;
     private final FileChannel lockFile;
 
-    DataDirectory(Path directory, NodeId node) throws IOException {
+    DataDirectory(Path directory, DataOwner owner) throws IOException {
         this.directory = directory;
+        this.copyDetector = new CopyDetector(directory.resolve("raft"));
         if (Files.exists(directory) && !Files.isDirectory(directory)) {
             throw new InvalidInputException(directory, "data_directory must be a directory");
         }
@@ -30,30 +38,53 @@ final class DataDirectory implements Closeable {
             if (lockFile.tryLock() == null) {
                 throw new InvalidInputException(directory, "the data directory is locked by another process");
             }
-            claimOwnership(node.toString());
+            claimOwnership(owner);
+            syncAncestors();
         } catch (IOException | RuntimeException e) {
             lockFile.close();
             throw e;
         }
     }
 
-    Disk openDisk() throws IOException {
-        return new FileDisk(directory.resolve("raft"));
+    /** Opens the log's directory, after preparing a log that was copied or that the operator has marked as restored. */
+    Disk openDisk(Site site) throws IOException {
+        Disk disk = new FileDisk(copyDetector.directory());
+        Path marker = directory.resolve(RESTORED_FILE_NAME);
+        if ((Files.exists(marker) || copyDetector.isCopy())
+                && SiteRestore.rewriteLog(disk, site, InstantSource.system())) {
+            LOG.warn(
+                    "{} is a copy or was restored: unless another node has a newer log, the site continues from it,"
+                            + " and restarts its tasks with higher fencing tokens",
+                    directory);
+        }
+        Files.deleteIfExists(marker);
+        CopyDetector.syncPath(directory);
+        copyDetector.renewStamp();
+        return disk;
     }
 
     @Override
     public void close() throws IOException {
-        lockFile.close();
+        try (lockFile) {
+            // A backup that was taken while the node ran then differs from what it replaces.
+            if (!copyDetector.isCopy()) {
+                copyDetector.renewStamp();
+            }
+        }
     }
 
-    private void claimOwnership(String node) throws IOException {
-        Path ownerFile = directory.resolve("node-id");
-        // A crash during the first start can leave the file empty.
-        String owner = Files.exists(ownerFile) ? Files.readString(ownerFile).stripTrailing() : "";
-        if (owner.isEmpty()) {
-            Files.writeString(ownerFile, node + "\n", CREATE, WRITE, SYNC);
-        } else if (!owner.equals(node)) {
-            throw new InvalidInputException(directory, "the data directory belongs to node " + owner + ", not " + node);
+    /** Also called when the trusted authorities have changed. */
+    void claimOwnership(DataOwner owner) throws IOException {
+        owner.claimDirectory(directory);
+    }
+
+    /** Whoever created the directory, such as the systemd unit, may not have made its path durable. */
+    private void syncAncestors() throws IOException {
+        Object device = Files.getAttribute(directory, "unix:dev");
+        for (Path path = directory.toRealPath();
+                path != null && Files.isReadable(path) && device.equals(Files.getAttribute(path, "unix:dev"));
+                path = path.getParent()) {
+            CopyDetector.syncPath(path);
         }
     }
 }

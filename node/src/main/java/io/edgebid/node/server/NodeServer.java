@@ -9,6 +9,7 @@ import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.config.UnitFile;
 import io.edgebid.node.emulation.EmulationFiles;
 import io.edgebid.node.emulation.LinkEmulator;
 import io.edgebid.node.emulation.LinkFaults;
@@ -23,6 +24,7 @@ import io.edgebid.node.record.RecordFiles;
 import io.edgebid.node.record.RunRecorder;
 import io.edgebid.node.record.UnixClock;
 import io.edgebid.node.runtime.Node;
+import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.transport.ConnectionStatus;
 import io.edgebid.node.transport.NettyEventLoop;
@@ -31,6 +33,7 @@ import io.edgebid.node.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -64,6 +67,7 @@ public final class NodeServer {
 
     private final DataDirectory dataDirectory;
     private final Node node;
+    private final NodeService service;
     private final ApiServer apiServer;
     private final ConfigReloader reloader;
     private final SystemdNotifier systemd;
@@ -74,9 +78,9 @@ public final class NodeServer {
     public NodeServer(ResolvedConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
         this.config = config;
         id = config.settings().id();
-        loaded = LoadedConfig.load(config);
+        String unitDigest = UnitFile.readRunningDigest(config.file(), System.getenv());
+        loaded = LoadedConfig.load(config, unitDigest);
         loop = new NettyEventLoop(fatalErrorHandler);
-        reloader = new ConfigReloader(config, reloaded -> loop.execute(() -> applyConfig(reloaded)));
         systemd = new SystemdNotifier(loop, System.getenv());
         transport = new Transport(
                 id, config.peers(), loop, loaded.tls(), createEmulator(), new RateLimitedLog(loop, LOG::warn));
@@ -86,15 +90,26 @@ public final class NodeServer {
         var _ = peerListener.close().awaitUninterruptibly();
         var _ = apiListener.close().awaitUninterruptibly();
 
-        dataDirectory = new DataDirectory(config.resolvePath(config.declared().dataDirectory()), id);
+        DataLocation location = new DataLocation(config, System.getenv());
+        location.checkUnchanged(loaded.toDataOwner());
+        dataDirectory = new DataDirectory(config.resolvePath(config.declared().dataDirectory()), loaded.toDataOwner());
+        location.recordLocation();
+        reloader = new ConfigReloader(
+                config, unitDigest, dataDirectory, reloaded -> loop.execute(() -> applyConfig(reloaded)));
         // The default seed comes from the clock, which two lifetimes of a machine without a hardware clock can share.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
         Platform platform = new Platform(
-                loop, transport, dataDirectory.openDisk(), InstantSource.system(), random, fatalErrorHandler);
+                loop,
+                transport,
+                dataDirectory.openDisk(config.settings().directory().getSite(id.site())),
+                InstantSource.system(),
+                random,
+                fatalErrorHandler);
         transport.restoreAddresses(platform.disk());
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));
-        apiServer = new ApiServer(loaded.tokens(), node);
+        service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
+        apiServer = new ApiServer(loaded.tokens(), service);
         if (!config.apiListenAddress().getAddress().isLoopbackAddress()) {
             apiServer.requireTls(allocator -> loaded.tls().createApiHandler(allocator));
         }
@@ -115,6 +130,11 @@ public final class NodeServer {
         Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
         apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
+        if (config.declared().processExecutor() == null) {
+            LOG.info("{} has no process_executor, so tasks are only simulated", config.file());
+        } else {
+            AcceleratorDevices.listProblems(Path.of("/"), Files::isWritable).forEach(LOG::warn);
+        }
         loop.execute(() -> {
             MDC.put("site", id.site());
             MDC.put("node", Integer.toString(id.index()));
@@ -167,12 +187,14 @@ public final class NodeServer {
                 "reloaded the directory, tokens and certificates; this node's expires at {}",
                 reloaded.tls().getExpiry());
         if (reloaded.restartRequired()) {
-            LOG.warn("{} has changed, which takes effect at the next restart", config.file());
+            LOG.warn(
+                    "{} or the systemd unit beside it has changed, which takes effect at the next restart",
+                    config.file());
         }
     }
 
     private NodeInfo describeNode() {
-        NodeStatus status = node.getStatus();
+        NodeStatus status = service.getStatus();
         return new NodeInfo(
                 id.site(),
                 id.index(),

@@ -13,6 +13,7 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.Date;
 import java.util.List;
@@ -50,23 +51,51 @@ public final class CertificateAuthority {
     private final Credential credential;
     private final X509Certificate certificate;
     private final PrivateKey privateKey;
+    private final InstantSource clock;
 
     public CertificateAuthority(Credential credential) {
+        this(credential, InstantSource.system());
+    }
+
+    public CertificateAuthority(Credential credential, InstantSource clock) {
+        this.clock = clock;
         this.credential = credential;
         this.certificate = credential.parseCertificate();
         this.privateKey = credential.parsePrivateKey();
     }
 
+    /** Returns the first authority of a new city. */
     public static CertificateAuthority generate() {
+        return generate(InstantSource.system());
+    }
+
+    public static CertificateAuthority generate(InstantSource clock) {
+        return generateAuthority(CityIds.generateId(), clock);
+    }
+
+    /** Returns another authority of the city to which the PEM certificate {@code predecessor} belongs. */
+    public static CertificateAuthority generateSuccessor(String predecessor) {
+        return generateAuthority(CityIds.readId(Certificates.parseCertificate(predecessor)), InstantSource.system());
+    }
+
+    private static CertificateAuthority generateAuthority(String cityId, InstantSource clock) {
         KeyPair keys = generateKeys("RSA", 2048);
         // Unique, so that an issuer's name identifies one of the two authorities that are trusted during a rotation.
-        X500Name name = createName("authority " + UUID.randomUUID());
+        X500Name name = new X500NameBuilder()
+                .addRDN(BCStyle.OU, cityId)
+                .addRDN(BCStyle.CN, "edgebid authority " + UUID.randomUUID())
+                .build();
         try {
             X509v3CertificateBuilder builder = createBuilder(
-                            name, name, keys, 0, Instant.now().plus(AUTHORITY_VALIDITY))
+                            name,
+                            name,
+                            keys,
+                            0,
+                            clock.instant(),
+                            clock.instant().plus(AUTHORITY_VALIDITY))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            return new CertificateAuthority(signCertificate(builder, keys, keys.getPrivate()));
+            return new CertificateAuthority(signCertificate(builder, keys, keys.getPrivate()), clock);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -79,6 +108,12 @@ public final class CertificateAuthority {
 
     /** Returns a new key and a certificate with which it speaks as {@code node} and serves the API at {@code host}. */
     public Credential issueCertificate(NodeId node, String host, int generation) {
+        Instant now = clock.instant();
+        Instant authorityExpiry = certificate.getNotAfter().toInstant();
+        if (authorityExpiry.isBefore(now)) {
+            throw new IllegalArgumentException("the authority expired at " + authorityExpiry
+                    + ": run 'edgebid city rotate authority prepare', then 'activate'");
+        }
         KeyPair keys = generateKeys("EC", 256);
         GeneralName[] names = {
             new GeneralName(
@@ -89,11 +124,10 @@ public final class CertificateAuthority {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X500Name issuer =
                 X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
-        Instant expiry = Collections.min(List.of(
-                Instant.now().plus(NODE_VALIDITY), certificate.getNotAfter().toInstant()));
+        Instant expiry = Collections.min(List.of(now.plus(NODE_VALIDITY), authorityExpiry));
         try {
             X509v3CertificateBuilder builder = createBuilder(
-                            issuer, createName("node " + node.index()), keys, generation, expiry)
+                            issuer, new X500Name("CN=edgebid node " + node.index()), keys, generation, now, expiry)
                     .addExtension(
                             Extension.authorityKeyIdentifier,
                             false,
@@ -110,12 +144,13 @@ public final class CertificateAuthority {
     }
 
     private static X509v3CertificateBuilder createBuilder(
-            X500Name issuer, X500Name subject, KeyPair subjectKeys, int generation, Instant expiry) throws IOException {
+            X500Name issuer, X500Name subject, KeyPair subjectKeys, int generation, Instant now, Instant expiry)
+            throws IOException {
         SubjectPublicKeyInfo key = encodeKey(subjectKeys.getPublic());
         return new X509v3CertificateBuilder(
                         issuer,
                         Certificates.createSerialNumber(generation),
-                        Date.from(Instant.now().minus(CLOCK_SKEW_ALLOWANCE)),
+                        Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
                         Date.from(expiry),
                         subject,
                         key)
@@ -139,10 +174,6 @@ public final class CertificateAuthority {
         } catch (OperatorCreationException e) {
             throw new IllegalStateException("this JDK does not provide SHA256withRSA", e);
         }
-    }
-
-    private static X500Name createName(String commonName) {
-        return new X500NameBuilder().addRDN(BCStyle.CN, "edgebid " + commonName).build();
     }
 
     private static KeyPair generateKeys(String algorithm, int sizeBits) {

@@ -1,5 +1,7 @@
 package io.edgebid.node.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -28,6 +30,14 @@ final class Certificates {
             throw new CertificateException("a certificate file is empty");
         }
         return certificates.stream().map(X509Certificate.class::cast).toArray(X509Certificate[]::new);
+    }
+
+    static X509Certificate parseCertificate(String pem) {
+        try {
+            return parseCertificates(pem.getBytes(UTF_8))[0];
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException("certificate is not valid: " + e.getMessage(), e);
+        }
     }
 
     static PrivateKey parsePrivateKey(String pem, X509Certificate certificate) throws GeneralSecurityException {

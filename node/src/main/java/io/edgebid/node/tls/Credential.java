@@ -1,7 +1,5 @@
 package io.edgebid.node.tls;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,12 +19,12 @@ public record Credential(String certificate, String privateKey) {
         return parseCertificate().getNotAfter().toInstant();
     }
 
+    public boolean hasExpired() {
+        return parseExpiry().isBefore(Instant.now());
+    }
+
     X509Certificate parseCertificate() {
-        try {
-            return Certificates.parseCertificates(certificate.getBytes(UTF_8))[0];
-        } catch (GeneralSecurityException e) {
-            throw new IllegalArgumentException("certificate is not valid: " + e.getMessage(), e);
-        }
+        return Certificates.parseCertificate(certificate);
     }
 
     PrivateKey parsePrivateKey() {

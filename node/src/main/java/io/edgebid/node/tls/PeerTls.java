@@ -24,6 +24,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -82,6 +83,10 @@ public final class PeerTls {
                     chain,
                     Certificates.parsePrivateKey(key, chain[0]),
                     provider);
+            if (tls.hasExpired()) {
+                throw new CertificateException(
+                        "the certificate expired at " + tls.getExpiry() + "; renew it with 'edgebid city rotate'");
+            }
             NodeId certified = tls.authenticateSelf();
             if (!certified.equals(node)) {
                 throw new CertificateException("the certificate was issued to " + certified);
@@ -118,6 +123,15 @@ public final class PeerTls {
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
+    }
+
+    public boolean hasExpired() {
+        return getExpiry().isBefore(Instant.now());
+    }
+
+    /** Returns the {@link CityIds ids} of the trusted authorities. */
+    public List<String> listCityIds() {
+        return Stream.of(authorities).map(CityIds::readId).distinct().toList();
     }
 
     /** Checks the peer of a handshake, which may have completed under earlier credentials, against these. */

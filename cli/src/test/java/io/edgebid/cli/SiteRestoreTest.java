@@ -1,0 +1,130 @@
+package io.edgebid.cli;
+
+import static io.edgebid.cli.CommandProcesses.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.TaskState;
+import io.edgebid.api.TaskStatus;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.api.json.Json;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteClient;
+import io.edgebid.install.FileTrees;
+import io.edgebid.node.config.TokenFile.Role;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backs up and restores site a on real processes, while site b keeps running. */
+@Tag("slow")
+class SiteRestoreTest {
+    private static final List<String> MACHINES = List.of("a.0", "a.1", "a.2");
+    private static final String TASK_ID = "camera";
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private final ClientTransport transport = new ClientTransport(1);
+
+    @AutoClose
+    private RunningCity city;
+
+    private final List<Process> nodes = new ArrayList<>();
+    private final List<Long> fencingTokens = new ArrayList<>();
+    private SiteClient client;
+
+    @Test
+    void fencingTokensRiseThroughEveryRestoreOfOneBackup() throws Exception {
+        city = new RunningCity(directory, 3, "127.0.0.1");
+        client = new SiteClient(transport, city.files.getAccess("a", Role.OPERATOR));
+        city.startNode(3);
+        startSite();
+        submitTask();
+        stopSite();
+        Files.createDirectory(directory.resolve("backup"));
+        copyMachines("data", "backup", MACHINES);
+        startSite();
+        assertThat(recordFencingToken()).as("a restart is no restore").isEqualTo(10_002);
+        moveTask();
+
+        stopSite();
+        deleteData();
+        copyMachines("backup", "data", MACHINES);
+        startSite();
+        moveTask();
+
+        // The documented procedure, with a backup that the node cannot recognize as a copy.
+        stopSite();
+        deleteData();
+        copyMachines("backup", "data", List.of("a.1"));
+        Files.delete(directory.resolve("data/a.1/raft/stamp-ctime"));
+        Files.createFile(directory.resolve("data/a.1/restored"));
+        startSite();
+        moveTask();
+
+        assertThat(fencingTokens).isSorted().allMatch(token -> token < 1L << 53);
+    }
+
+    private void submitTask() {
+        String task = """
+                {"id": "%s", "kind": "camera", "model": "m", "accelerator_slots": 1, "memory_mib": 1, "uplink_mbps": 1,
+                 "latency_limit_ms": 1000, "duration_s": 3600}""".formatted(TASK_ID);
+        PlacementAnswer answer = client.submitTask(
+                        Json.parse(task.getBytes(StandardCharsets.UTF_8), TaskSubmission.class, "task"))
+                .join();
+        assertThat(answer.site()).isEqualTo("a");
+    }
+
+    /** Site b accepts the task only under a lease generation above all that it has seen. */
+    private void moveTask() throws Exception {
+        recordFencingToken();
+        for (String site : List.of("b", "a", "b")) {
+            waitUntil(
+                    "the task is at " + site,
+                    () -> site.equals(client.offloadTask(TASK_ID).join().site()));
+            recordFencingToken();
+        }
+    }
+
+    private long recordFencingToken() throws Exception {
+        waitUntil("the task is ready", () -> {
+            TaskStatus task = client.getTask(TASK_ID).join();
+            return task.state() == TaskState.RUNNING && task.ready();
+        });
+        fencingTokens.add(client.getTask(TASK_ID).join().fencingToken());
+        return fencingTokens.getLast();
+    }
+
+    private void startSite() throws IOException {
+        for (int node = 0; node < MACHINES.size(); node++) {
+            nodes.add(city.startNode(node));
+        }
+        city.runCityCommand(0, "status --wait 120");
+    }
+
+    private void stopSite() {
+        nodes.forEach(node -> node.destroyForcibly().onExit().join());
+        nodes.clear();
+    }
+
+    private void deleteData() throws IOException {
+        for (String machine : MACHINES) {
+            FileTrees.deleteTree(directory.resolve("data", machine));
+        }
+    }
+
+    private void copyMachines(String source, String target, List<String> machines) throws IOException {
+        for (String machine : machines) {
+            FileTrees.copyTree(directory.resolve(source, machine), directory.resolve(target, machine));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.edgebid.install;
+
+import io.edgebid.api.NodeInfo;
+import io.edgebid.core.model.Site;
+import io.edgebid.install.Inventory.Member;
+import io.edgebid.install.MachineSurvey.MachineStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses to revoke a machine while an earlier revocation at its site is not live. The generated files would carry both,
+ * and cut off two voters at once.
+ */
+record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
+    private static final int QUORUM_SIZE = Site.VOTER_COUNT / 2 + 1;
+
+    void checkSites() throws IOException {
+        Inventory inventory = survey.state().inventory();
+        for (Inventory.SiteEntry site : inventory.sites()) {
+            List<Member> members = inventory.listMembers(site);
+            List<Member> remaining = members.stream()
+                    .filter(member -> !revoked.contains(member.getName()))
+                    .toList();
+            if (remaining.size() < members.size()
+                    && !revoked.containsAll(survey.state().listEverRevoked(site.id()))) {
+                checkRemaining(site.id(), remaining);
+            }
+        }
+    }
+
+    private void checkRemaining(String siteId, List<Member> remaining) throws IOException {
+        List<MachineStatus> statuses =
+                survey.pollMachines(remaining, MachineStatus::hasLatestSecrets, MachineSurvey.RELOAD_TIMEOUT);
+        List<String> voters = statuses.stream()
+                .filter(status -> status.hasLatestSecrets() && isReadyVoter(status.node()))
+                .map(MachineStatus::machine)
+                .toList();
+        if (voters.size() < QUORUM_SIZE) {
+            throw new IllegalArgumentException(
+                    "the previous change of site " + siteId + " is not live, so this one could"
+                            + " cost its quorum: " + QUORUM_SIZE
+                            + " of the machines that stay must be ready voters with their latest"
+                            + " files, got " + voters
+                            + "; copy the files and wait for 'edgebid city status', or pass --force if"
+                            + " the site is not running");
+        }
+    }
+
+    private static boolean isReadyVoter(@Nullable NodeInfo node) {
+        return node != null && node.ready() && node.voter();
+    }
+}
