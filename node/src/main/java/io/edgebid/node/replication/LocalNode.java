@@ -108,7 +108,8 @@ final class LocalNode {
                 action.run();
             } catch (InapplicableDataException e) {
                 LOGGER.error(
-                        "{} cannot apply the site's log, and takes no part in replication for {} s: {}. It reads ledger formats up to {}; if other nodes run a later release, upgrade this one",
+                        "{} cannot apply the site's log, and takes no part in replication for {} s: {}. It reads"
+                                + " ledger formats up to {}; if other nodes run a later release, upgrade this one",
                         id,
                         WITHDRAWAL_SECONDS,
                         e.getMessage(),

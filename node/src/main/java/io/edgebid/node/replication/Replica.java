@@ -5,7 +5,8 @@ import java.util.OptionalLong;
 
 /**
  * The state machine behind a {@link ReplicatedLog}. After an {@link InapplicableDataException} the node withdraws from
- * replication, and the next call is {@link #onLeadershipLost} or {@link #installSnapshot}. Any other exception stops the node.
+ * replication, and the next call is {@link #onLeadershipLost} or {@link #installSnapshot}. Any other exception stops the
+ * node.
  */
 public interface Replica {
     /** Returns the highest format of entries and snapshots that this replica can apply. */

@@ -26,7 +26,11 @@ final class LedgerDataValidator {
 
     private LedgerDataValidator() {}
 
-    /** Throws {@link IllegalArgumentException} for such a value. Protobuf must have parsed {@code bytes}, which bounds their depth. */
+    /**
+     * Protobuf must have parsed {@code bytes}, which bounds their depth.
+     *
+     * @throws IllegalArgumentException at the first such value
+     */
     static void checkValues(Descriptor type, ByteString bytes) throws IOException {
         checkMessage(type, bytes.newCodedInput());
     }
