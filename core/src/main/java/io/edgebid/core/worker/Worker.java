@@ -112,6 +112,10 @@ public final class Worker {
         if (command.getIncarnation() != incarnation || command.getTerm() < term) {
             return;
         }
+        // A reading of this worker's clock cannot be in the future, and would grant a lease without end.
+        if (command.getWorkerLeaseNanos() > 0 && command.getLeaseStartNanos() > nowNanos) {
+            return;
+        }
         if (command.getReleaseAcknowledged() && releaseCallback != null) {
             Runnable callback = releaseCallback;
             releaseCallback = null;

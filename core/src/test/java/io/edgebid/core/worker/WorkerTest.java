@@ -76,7 +76,8 @@ class WorkerTest {
     }
 
     @Test
-    void ignoresCommandsThatAreOutOfOrderOrForAnotherIncarnation() {
+    void ignoresCommandsThatAreOutOfOrderOrForAnotherClock() {
+        worker.handleCommand(createGrant(1, 1).addStarts(ASSIGNMENT).build(), 0);
         worker.handleCommand(createGrant(5, 0).setTerm(2).build(), 0);
         worker.handleCommand(createGrant(4, 0).setTerm(2).addStarts(ASSIGNMENT).build(), 0);
         worker.handleCommand(createGrant(9, 0).setTerm(1).addStarts(ASSIGNMENT).build(), 0);

@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,8 +97,14 @@ class ProcessIsolationTest {
             Files.writeString(createParent(directory.resolve(file)), "model ");
         }
         Files.createSymbolicLink(directory.resolve("link"), directory.resolve("cache"));
-        Path program = createParent(directory.resolve("environment/bin/interpreter"));
-        Files.writeString(program, "#!/bin/sh\nexec /bin/sh \"$@\"\n");
+        Path interpreter = Files.copy(
+                Path.of("/bin/sh"),
+                createParent(directory.resolve("runtime/bin/sh")),
+                StandardCopyOption.COPY_ATTRIBUTES);
+        Path interpreterLink =
+                Files.createSymbolicLink(createParent(directory.resolve("environment/bin/sh")), interpreter);
+        Path program = Files.writeString(
+                directory.resolve("environment/bin/launcher"), "#!" + interpreterLink + "\n. \"$1\"\n");
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
         Files.writeString(directory.resolve("code/task.sh"), """
                 umount city; echo written > output; touch ../environment/new; cd ..
