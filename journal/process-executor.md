@@ -45,6 +45,8 @@ average near 300 from other work:
 
 The consumer rejected no result. SIGTERM differs from SIGKILL because the worker gives up its lease.
 
+A shell has since replaced `timeout`, and the mounts and failure handling have changed: see [task isolation](task-isolation.md) and [process health](process-health.md).
+
 ## Other decisions
 
 - **The node chooses the port.** An answer is due in 2 s and a model can take 25 s to load, so the endpoint cannot wait for the process.

@@ -1,0 +1,40 @@
+# Process health
+
+A process that got SIGSTOP, closed its port or hung while loading stayed `running`, and often `ready`, for good. A hung
+one even completed. But the documented protocol let a healthy process report nothing and never open its port, so no
+default may kill on silence.
+
+## Evidence that needs no cooperation
+
+| Option | Result |
+|---|---|
+| Connect to the port | Disturbs the process: a server for one stream would take the probe for its client. Offered only as a setting |
+| **Read `/proc/net/tcp`** | Chosen. One read serves all tasks, and ends at the first socket that does not listen. Connections are read only while a port is missing |
+| Walk `/proc/PID/task/*/children` | Jetson kernels lack it, and it takes a read per thread. Not built |
+| Read every process of the host | The cost depends on other programs, and repeats for each node on a host. Not built |
+| **List the task's own `/proc`**, through `/proc/INIT/root` | Chosen: exactly its processes, orphans included |
+
+With 500 ready processes, the monitor's thread used 41, 42 and 58 ms of processor time a second (three periods of 5 s,
+32 cores, load average 34 from other work). The event loop reads only volatile fields.
+
+A stopped process is not proof of a stopped task, since a task may pause a helper. So a later report keeps it ready, and it
+fails only when every process is stopped or sleeps in `do_wait`, with no processor time for 10 s. A closed port never
+fails a task: the process may have needed it only for its setup.
+
+## Loading time
+
+Until `edgebid:ready` arrives, a slow load looks like a command that never prints it. Never counting that time would keep
+the second kind from completing, and always counting it was the bug. The time is now provisional and is dropped at
+`ready`. It is not counted at all if `startup_timeout_s`, or an earlier execution on the node, shows that the model reports.
+One case remains: a model without the setting that hangs on a node where it has never been ready still completes.
+
+Dropping time would have moved `elapsed_ms` backward, and checkpoints are ordered by it: newer states would have been
+ignored until it caught up. The reported value therefore never falls, and gains 1 ms with each new state.
+
+## What else was found
+
+- Giving the simulated executor the real slot allocator failed several of the suite's random seeds (126, 208, 221 and 235
+  among them): restarts found too few free slots, for good. Those runs can lower a machine's slots below their use, which
+  is the likely cause, and a real process would have failed in the same way.
+- The kernel names an OOM victim only in its log, which needs privileges, and a cgroup per task needs delegation. The node
+  compares `oom_kill` in `/proc/vmstat` instead, so the message says only that a kill preceded the exit.
