@@ -8,6 +8,9 @@ process_executor:
     counter:
       command: [python3, /opt/edgebid/examples/counter/task.py]
       endpoint: "http://{host}:{port}/"
+      startup_timeout_s: 30
+      heartbeat_timeout_s: 10
+      probe: {url: "http://{host}:{port}/"}
 
 sites:
   - id: harbor

@@ -64,23 +64,34 @@ public record Inventory(
     /** Not in the constructor, since a stored inventory that breaks these rules must still open. */
     private void checkExecution() {
         boolean simulated = Boolean.TRUE.equals(simulateTasks);
+        checkPlaceholders("", processExecutor);
         for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
             SiteEntry site = sites.get(siteIndex);
+            checkPlaceholders("sites[" + siteIndex + "].", site.processExecutor);
             for (int entryIndex = 0; entryIndex < site.machines.size(); entryIndex++) {
                 Member member = new Member(this, site, site.machines.get(entryIndex));
+                String path = "sites[" + siteIndex + "].machines[" + entryIndex + "]";
+                checkPlaceholders(path + ".", member.machine.processExecutor);
                 if (simulated && member.findProcessExecutor() != null) {
                     throw new IllegalArgumentException("simulate_tasks: must not be true, since machine "
                             + member.getName() + " has a process_executor");
                 }
                 if (!simulated && member.findProcessExecutor() == null) {
-                    throw new IllegalArgumentException("sites[" + siteIndex + "].machines[" + entryIndex + "]: machine "
+                    throw new IllegalArgumentException(path + ": machine "
                             + member.getName() + " has no process_executor, so it could start no task: give the city,"
                             + " site or machine one, or set simulate_tasks: true to only pretend that tasks run");
                 }
             }
         }
-        if (!simulated && "root".equals(user)) {
-            throw new IllegalArgumentException("user: must not be root, since tasks run as this user");
+    }
+
+    private static void checkPlaceholders(String pathPrefix, @Nullable ProcessExecutorConfig executor) {
+        try {
+            if (executor != null) {
+                executor.checkPlaceholders();
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(pathPrefix + e.getMessage(), e);
         }
     }
 

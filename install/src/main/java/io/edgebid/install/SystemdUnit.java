@@ -45,6 +45,8 @@ final class SystemdUnit {
                 OOMScoreAdjust=-900
                 # Records which data directory is in use.
                 StateDirectory=edgebid-state
+                # The default allows too few processes and threads for a full machine.
+                TasksMax=infinity
                 LimitNOFILE=65536
                 UMask=0077
                 # Stricter sandboxing would deny the tasks their namespaces and accelerators.

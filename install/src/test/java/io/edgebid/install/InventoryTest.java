@@ -78,6 +78,8 @@ class InventoryTest {
             id: b        | id: A               | 14 | site id a is already used
             id: b        | id: ../b            | 14 | id must be
             policy: {low_watermark: 0.6} | process_executor: {models: {m: {command: [x]}}} | 18 | must not be true, since machine b.0 has a process_executor
+            simulate_tasks: true | 'process_executor: {models: {m: {command: ["{slot}"]}}}' | 18 | {slot}
+            policy: {low_watermark: 0.6} | 'process_executor: {models: {m: {command: ["{hostname}"]}}}' | 16 | {hostname}
             simulate_tasks: true | ''                    | 7  | machine a.0 has no process_executor
             simulate_tasks: true | simulate_tasks: false | 7  | set simulate_tasks: true
             simulate_tasks: true | 'process_executor:'   | 7  | machine a.0 has no process_executor
@@ -98,15 +100,6 @@ class InventoryTest {
 
         assertThatThrownBy(() -> readInventory("city.yaml", text))
                 .hasMessageContaining("line 12: sites[0].machines[1]: machine a.1 has no process_executor");
-    }
-
-    @Test
-    void refusesToRunTasksAsRoot() {
-        String text =
-                TEXT.replace("simulate_tasks: true", "process_executor: {models: {m: {command: [x]}}}\nuser: root");
-
-        assertThatThrownBy(() -> readInventory("city.yaml", text))
-                .hasMessageContaining("line 19: user: must not be root");
     }
 
     @Test

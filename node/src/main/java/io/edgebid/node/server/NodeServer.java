@@ -33,7 +33,6 @@ import io.edgebid.node.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -132,8 +131,6 @@ public final class NodeServer {
         reloader.start();
         if (config.declared().processExecutor() == null) {
             LOG.info("{} has no process_executor, so tasks are only simulated", config.file());
-        } else {
-            AcceleratorDevices.listProblems(Path.of("/"), Files::isWritable).forEach(LOG::warn);
         }
         loop.execute(() -> {
             MDC.put("site", id.site());
