@@ -2,6 +2,8 @@ package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StoredOutcome;
@@ -28,12 +30,12 @@ public final class OutcomeTable {
         };
     }
 
-    /** The result does not repeat the key. */
+    /** The result has the whole reply, and does not repeat the key. */
     public @Nullable StoredOutcome findByKey(String idempotencyKey) {
         for (RowQueue<StoredOutcome> queue : queues.values()) {
             StoredOutcome outcome = queue.findByKey(idempotencyKey);
             if (outcome != null) {
-                return outcome;
+                return outcome.getPartCount() == 0 ? outcome : joinParts(queue, idempotencyKey, outcome);
             }
         }
         return null;
@@ -71,6 +73,19 @@ public final class OutcomeTable {
 
     void copyRowsFrom(OutcomeTable source) {
         queues.forEach((requestClass, queue) -> queue.copyRowsFrom(source.getQueue(requestClass)));
+    }
+
+    /** Returns null once the first part has expired. */
+    private static @Nullable StoredOutcome joinParts(RowQueue<StoredOutcome> queue, String key, StoredOutcome last) {
+        ByteString reply = ByteString.EMPTY;
+        for (int index = 0; index < last.getPartCount(); index++) {
+            StoredOutcome part = queue.findByKey(IdempotencyKeys.derivePartKey(key, index));
+            if (part == null) {
+                return null;
+            }
+            reply = reply.concat(part.getReply());
+        }
+        return last.toBuilder().setReply(reply.concat(last.getReply())).build();
     }
 
     private static long getLimitBytes(RequestClass requestClass) {

@@ -158,15 +158,24 @@ public final class TaskTable {
     }
 
     void put(TaskRecord task, long timeNanos) {
-        String taskId = task.getSpec().getId();
-        if (hasEnded(task) && !task.hasPlacement()) {
-            removeLive(taskId);
-            TaskRecord.Builder compact = task.toBuilder().clearCheckpoint();
-            // Parameters may hold a camera's password.
-            compact.getSpecBuilder().clearId().clearParameters();
-            released.add(taskId, compact.build(), timeNanos);
+        if (!hasEnded(task)) {
+            putLive(task, timeNanos);
             return;
         }
+        TaskRecord.Builder compact = task.toBuilder().clearCheckpoint();
+        // Parameters may hold a camera's password.
+        compact.getSpecBuilder().clearParameters();
+        if (task.hasPlacement()) {
+            putLive(compact.build(), timeNanos);
+        } else {
+            removeLive(task.getSpec().getId());
+            compact.getSpecBuilder().clearId();
+            released.add(task.getSpec().getId(), compact.build(), timeNanos);
+        }
+    }
+
+    private void putLive(TaskRecord task, long timeNanos) {
+        String taskId = task.getSpec().getId();
         TaskRecord previous = byId.put(taskId, task);
         // A record also changes without a move, such as every second for a task that reports checkpoints.
         long lastMoveNanos =

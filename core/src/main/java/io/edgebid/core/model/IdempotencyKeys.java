@@ -16,6 +16,11 @@ public final class IdempotencyKeys {
         return shedKey + SEPARATOR + offloadIndex;
     }
 
+    /** Returns the key under which one part of a large reply is stored. */
+    public static String derivePartKey(String key, int partIndex) {
+        return deriveKey(key + SEPARATOR, partIndex);
+    }
+
     public static boolean isDerived(String key) {
         return key.lastIndexOf(SEPARATOR) > 0;
     }

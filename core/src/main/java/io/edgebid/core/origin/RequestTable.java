@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.OutcomeTable;
@@ -21,6 +22,9 @@ import java.util.Set;
 
 /** Gives every copy of a request the same reply, which is committed under its idempotency key before anyone sees it. */
 public final class RequestTable {
+    /** Only a shed's plan or a drain's status can be larger, and neither has to commit atomically with anything else. */
+    private static final int MAX_PART_BYTES = 64 << 10;
+
     /** A call at a node's gateway. */
     public record Caller(int node, long callId) {}
 
@@ -123,13 +127,23 @@ public final class RequestTable {
                 request.getIdempotencyKey(), _ -> new Entry(request.getFingerprint(), false, new LinkedHashSet<>()));
     }
 
+    /** If a failover loses the last part, the request counts as unanswered and its repetition replaces the others. */
     private void store(OpenRequest request, ClientReply reply) {
+        String key = request.getIdempotencyKey();
+        StoredOutcome.Builder row = StoredOutcome.newBuilder().setRequestClass(request.getRequestClass());
+        ByteString remaining = reply.toByteString();
+        int partCount = 0;
+        for (; remaining.size() > MAX_PART_BYTES; remaining = remaining.substring(MAX_PART_BYTES)) {
+            context.write(LedgerRecord.newBuilder()
+                    .setPutOutcome(row.setIdempotencyKey(IdempotencyKeys.derivePartKey(key, partCount++))
+                            .setReply(remaining.substring(0, MAX_PART_BYTES))));
+            context.endTransaction();
+        }
         context.write(LedgerRecord.newBuilder()
-                .setPutOutcome(StoredOutcome.newBuilder()
-                        .setIdempotencyKey(request.getIdempotencyKey())
+                .setPutOutcome(row.setIdempotencyKey(key)
                         .setFingerprint(request.getFingerprint())
-                        .setRequestClass(request.getRequestClass())
-                        .setReply(reply.toByteString())));
+                        .setPartCount(partCount)
+                        .setReply(remaining)));
     }
 
     private static ClientReply parseReply(StoredOutcome stored) {

@@ -62,6 +62,19 @@ class LedgerLimitTest {
     }
 
     @Test
+    void cancellingTaskKeepsNoParameters() {
+        TaskRecord.Builder task = TaskRecord.newBuilder().setState(TaskState.TASK_STATE_CANCELLED);
+        task.getSpecBuilder().setId("camera").setParameters("password");
+        task.getPlacementBuilder().setSite("b");
+
+        ledger.getTasks().put(task.build(), 0);
+
+        assertThat(ledger.getTasks().listPlacedAt("b"))
+                .map(TaskRecord::getSpec)
+                .containsExactly(TaskSpec.newBuilder().setId("camera").build());
+    }
+
+    @Test
     void completedReservationKeepsNoParameters() {
         Reservation.Builder row = Reservation.newBuilder().setState(ReservationState.RESERVATION_STATE_COMPLETED);
         row.getSpecBuilder().setId("camera").setParameters("password");
