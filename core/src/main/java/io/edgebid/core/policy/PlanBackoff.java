@@ -3,6 +3,7 @@ package io.edgebid.core.policy;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -31,14 +32,17 @@ final class PlanBackoff {
                 || context.getAge(failure.timeNanos()) >= failure.delayNanos();
     }
 
-    /** Ignores a submission, which has no record and is not retried. */
-    void recordFailure(String taskId, int evictionCount) {
+    /** Ignores a task that is not pending, and an attempt that began before the last failure was recorded. */
+    void recordFailure(String taskId, int evictionCount, long attemptNanos) {
         TaskRecord task = context.getLedger().getTasks().findById(taskId);
-        if (task == null) {
+        if (task == null || task.getState() != TaskState.TASK_STATE_PENDING) {
             return;
         }
         failuresByTaskId.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
         Failure previous = failuresByTaskId.get(taskId);
+        if (previous != null && attemptNanos <= previous.timeNanos()) {
+            return;
+        }
         failuresByTaskId.put(
                 taskId,
                 new Failure(

@@ -30,9 +30,11 @@ public final class RoomMaker {
     private static final class Waiter {
         final Move move;
         final TaskSpec spec;
+        final long startNanos;
         final List<Plan> startedPlans = new ArrayList<>();
 
-        Waiter(Move move) {
+        Waiter(Move move, long startNanos) {
+            this.startNanos = startNanos;
             this.move = move;
             this.spec = move.getDemand().spec();
         }
@@ -66,7 +68,7 @@ public final class RoomMaker {
      * each. Returns whether it started an eviction.
      */
     public boolean advance(Runnable afterEach) {
-        moves.takeUnplacedMoves().forEach(move -> waiters.add(new Waiter(move)));
+        moves.takeUnplacedMoves().forEach(move -> waiters.add(new Waiter(move, context.getNowNanos())));
         if (waiters.isEmpty()) {
             return false;
         }
@@ -109,15 +111,24 @@ public final class RoomMaker {
     }
 
     private void refuse(Waiter waiter) {
+        if (!waiter.startedPlans.isEmpty()) {
+            recordFailedPlans(waiter);
+            // One eviction can be refused while another of the same plan is still on its way.
+            context.schedule(Timing.HOLD_TIMEOUT, () -> recordFailedPlans(waiter));
+        }
+        moves.refuseUnplaced(waiter.move);
+    }
+
+    private void recordFailedPlans(Waiter waiter) {
         boolean movedAnyTask = waiter.startedPlans.stream()
                 .flatMap(plan -> plan.evicted().stream())
                 .anyMatch(evicted -> context.getLedger().getReservations().findByHoldId(evicted.getHoldId()) == null);
         if (movedAnyTask) {
             backoff.recordFailure(
                     waiter.spec.getId(),
-                    waiter.startedPlans.getFirst().evicted().size());
+                    waiter.startedPlans.getFirst().evicted().size(),
+                    waiter.startNanos);
         }
-        moves.refuseUnplaced(waiter.move);
     }
 
     private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice, Evictions.Leaving leaving) {

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.core.proto.Outcome.OUTCOME_REFUSED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
@@ -112,5 +113,27 @@ class MakeRoomTest extends AbstractProtocolTest {
 
     private static TaskSpec.Builder createTightTask(String id) {
         return createTask(id).setLatencyLimitMs(5);
+    }
+
+    @Test
+    void evictionThatEndsAfterItsPlanWasRefusedIsNotRepeated() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(null, null, null, null, null, 1.0, null)))
+                .addSite(createSiteWithPolicy(SPARE, 1, new SitePolicy(0.5, null, null, null, null, null, null)))
+                .addSite(createSiteWithOneWorker(HOST, 2))
+                .addLink(ORIGIN, SPARE, 40)
+                .startCity();
+        placeTasks(ORIGIN, "small", 2, ORIGIN);
+        assertPlaced(
+                city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setLatencyLimitMs(30)), HOST);
+        // The source is released only with the next lease renewal, long after the other eviction was refused.
+        city.interceptFrames(isFrom(SPARE).and(hasMessage(SiteMessage::hasStatus)));
+
+        city.partitionSites(HOST);
+        city.advanceMillis(30_000);
+
+        assertThat(createIds("small", 2))
+                .map(id -> city.listExecutions(id).size())
+                .containsExactlyInAnyOrder(1, 3);
     }
 }
