@@ -56,10 +56,11 @@ public final class SiteLeaseHolder {
             storeGeneration(grant);
         }
         Generation generation = context.getLedger().findHeldGeneration(lease.getOrigin());
-        // A reading of another leader's clock says nothing about this one.
+        // A reading of another leader's clock says nothing about this one, and none is in the future.
         if (generation == null
                 || generation.getId() != lease.getGenerationId()
-                || grant.getStart().getTerm() != context.getLedger().getTerm()) {
+                || grant.getStart().getTerm() != context.getLedger().getTerm()
+                || grant.getStart().getNanos() > context.getNowNanos()) {
             return false;
         }
         Renewal renewal = getRenewal(lease.getOrigin());

@@ -44,7 +44,7 @@ public final class EnvelopeRouter {
         int previousLeader = peer.getLeader();
         boolean newer = peer.update(envelope, arrivalNanos);
         LeaderTime echo = envelope.getEcho();
-        if (echo.getTerm() == context.getLedger().getTerm()) {
+        if (echo.getTerm() == context.getLedger().getTerm() && echo.getNanos() <= context.getNowNanos()) {
             long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
             if (peer.acknowledge(echo.getNanos())
                     && peer.getRtt().isMeasured()

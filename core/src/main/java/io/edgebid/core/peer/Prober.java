@@ -34,6 +34,9 @@ public final class Prober {
     /** Replaces a window that blocks a pending task within 4 s. */
     private static final long BLOCKING_INTERVAL = Timing.fromMillis(150);
 
+    /** A probe can get a reply through each voter. If each of those caused a probe, their number would grow exponentially. */
+    private static final long MIN_SAMPLE_INTERVAL = Timing.fromMillis(2);
+
     private final LeaderContext context;
     private final PeerTable peers;
     private final Supplier<@Nullable ModelSupport> modelsSupplier;
@@ -94,7 +97,7 @@ public final class Prober {
     /** Runs {@code onSample} after the next probe reply, sending a probe unless one is already on its way for that. */
     public void requestSample(Peer peer, Runnable onSample) {
         if (!sampleListeners.containsKey(peer) || context.getAge(peer.getProbeNanos()) > peers.getReplyTimeout(peer)) {
-            sendProbe(peer);
+            sendSpacedProbe(peer);
         }
         sampleListeners.computeIfAbsent(peer, _ -> new ArrayList<>()).add(onSample);
     }
@@ -154,6 +157,19 @@ public final class Prober {
     private long getSteadyInterval() {
         return Math.max(
                 WATCHED_INTERVAL, INTERVAL_PER_CANDIDATE * peers.getCandidates().size());
+    }
+
+    private void sendSpacedProbe(Peer peer) {
+        long previousNanos = peer.getProbeNanos();
+        if (context.getAge(previousNanos) >= MIN_SAMPLE_INTERVAL) {
+            sendProbe(peer);
+        } else {
+            context.scheduleAt(previousNanos + MIN_SAMPLE_INTERVAL, () -> {
+                if (peer.getProbeNanos() == previousNanos) {
+                    sendProbe(peer);
+                }
+            });
+        }
     }
 
     private void sendProbe(Peer peer) {
