@@ -250,7 +250,8 @@ final class BidderSelector {
     /** Returns whether the site declined for a reason that its load report does not show. */
     private static boolean isFinalDecline(Offer offer) {
         return switch (offer.reason) {
-            case DECLINE_REASON_MODEL,
+            case DECLINE_REASON_UNSPECIFIED,
+                    DECLINE_REASON_MODEL,
                     DECLINE_REASON_DISTRICT,
                     DECLINE_REASON_DRAINING,
                     DECLINE_REASON_TASK_LIMIT,

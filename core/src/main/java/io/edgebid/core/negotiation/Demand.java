@@ -62,7 +62,8 @@ public record Demand(
     public static boolean isBackground(MoveCause cause) {
         return cause == MoveCause.MOVE_CAUSE_WATERMARK
                 || cause == MoveCause.MOVE_CAUSE_RETURN
-                || cause == MoveCause.MOVE_CAUSE_DRAIN;
+                || cause == MoveCause.MOVE_CAUSE_DRAIN
+                || cause == MoveCause.MOVE_CAUSE_UNSPECIFIED;
     }
 
     public boolean allowsSite(Site site) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class SimulatedCity implements RequestSender {
     private final Map<String, Redeclaration> redeclarationsBySite = new LinkedHashMap<>();
     private final SimulatedNetwork network;
     private Conditions conditions = Conditions.DEFAULT;
+    private Predicate<RuntimeException> expectedErrors = _ -> false;
 
     public SimulatedCity(City city, SimulationSettings settings) {
         SplittableRandom random = new SplittableRandom(settings.seed());
@@ -78,6 +80,11 @@ public final class SimulatedCity implements RequestSender {
     public void setConditions(Conditions conditions) {
         reportEvent(conditions::toString);
         this.conditions = conditions;
+    }
+
+    /** Lets nodes survive these recoverable errors, as real ones do. Any other fails the simulation. */
+    public void setExpectedErrors(Predicate<RuntimeException> expectedErrors) {
+        this.expectedErrors = expectedErrors;
     }
 
     public void addListener(SimulationListener listener) {
@@ -164,6 +171,10 @@ public final class SimulatedCity implements RequestSender {
 
     void notifyListeners(Consumer<SimulationListener> notification) {
         listeners.forEach(notification);
+    }
+
+    boolean isErrorExpected(RuntimeException error) {
+        return expectedErrors.test(error);
     }
 
     RecordCollector getCollector() {

@@ -215,7 +215,8 @@ public final class SimulatedNode {
                     loop,
                     clockNanos -> loop.toVirtualNanos(clockNanos) / 1000,
                     city.getCollector().createSink(getId(), loop));
-            Platform platform = new Platform(loop, this, disk, random.split(), this::handleFatalError);
+            Platform platform = new Platform(loop, this, disk, random.split(), this::handleFatalError)
+                    .withRecoverableErrorHandler(this::handleRecoverableError);
             node = new Node(settings, platform, processModel.createExecutor(loop, random), recorder);
             loop.dispatch(() -> loop.block(bootDelayNanos + 1));
             loop.execute(node::start);
@@ -286,6 +287,12 @@ public final class SimulatedNode {
                 city.getEvents().schedule(0, () -> {
                     throw new IllegalStateException("node " + getId() + " failed: " + error, error);
                 });
+            }
+        }
+
+        private void handleRecoverableError(RuntimeException error) {
+            if (!city.isErrorExpected(error)) {
+                handleFatalError(error);
             }
         }
 

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  * @param wallClock labels events, and affects no decision
  * @param random differs between process lifetimes, since incarnation ids come from it
  * @param fatalErrorHandler stops the node at once; nothing is sent or acknowledged after it
+ * @param recoverableErrorHandler gets each invalid frame and each exception that ended a term, at any rate
  */
 public record Platform(
         EventLoop loop,
@@ -18,10 +19,25 @@ public record Platform(
         Disk disk,
         InstantSource wallClock,
         RandomGenerator random,
-        Consumer<Throwable> fatalErrorHandler) {
-    /** Creates a platform on virtual time, whose wall clock is the loop's clock. */
+        Consumer<Throwable> fatalErrorHandler,
+        Consumer<RuntimeException> recoverableErrorHandler) {
+    /**
+     * Creates a platform on virtual time, whose wall clock is the loop's clock. Its peers run the same code, so a
+     * recoverable error is a defect, and fatal.
+     */
     public Platform(
             EventLoop loop, Network network, Disk disk, RandomGenerator random, Consumer<Throwable> fatalErrorHandler) {
-        this(loop, network, disk, () -> Instant.EPOCH.plusNanos(loop.nanoTime()), random, fatalErrorHandler);
+        this(
+                loop,
+                network,
+                disk,
+                () -> Instant.EPOCH.plusNanos(loop.nanoTime()),
+                random,
+                fatalErrorHandler,
+                fatalErrorHandler::accept);
+    }
+
+    public Platform withRecoverableErrorHandler(Consumer<RuntimeException> handler) {
+        return new Platform(loop, network, disk, wallClock, random, fatalErrorHandler, handler);
     }
 }

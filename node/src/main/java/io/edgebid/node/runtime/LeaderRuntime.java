@@ -1,6 +1,7 @@
 package io.edgebid.node.runtime;
 
 import io.edgebid.core.controller.SiteController;
+import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.leader.Pacer;
 import io.edgebid.core.model.FrameSender;
@@ -9,6 +10,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.replication.ReplicatedLog;
@@ -38,13 +40,14 @@ final class LeaderRuntime {
         }
     }
 
-    private final String siteId;
+    private final LeaderContext context;
     private final SiteController controller;
     private final ReplicatedLog log;
     private final LedgerReplica replica;
     private final EventLoop loop;
     private final FrameSender sender;
     private final NodeObserver observer;
+    private final Consumer<RuntimeException> onFailure;
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
     private final Pacer pacer = new Pacer(COMMIT_INTERVAL);
@@ -54,27 +57,36 @@ final class LeaderRuntime {
     private boolean flushRequested;
     private boolean closed;
 
+    /** {@code onFailure} must close this runtime, whose controller is then in an unknown state. */
     LeaderRuntime(
-            String siteId,
+            LeaderContext context,
             SiteController controller,
             ReplicatedLog log,
             LedgerReplica replica,
             EventLoop loop,
             FrameSender sender,
-            NodeObserver observer) {
-        this.siteId = siteId;
+            NodeObserver observer,
+            Consumer<RuntimeException> onFailure) {
+        this.context = context;
         this.controller = controller;
         this.log = log;
         this.replica = replica;
         this.loop = loop;
         this.sender = sender;
         this.observer = observer;
+        this.onFailure = onFailure;
         requestFlush();
     }
 
     /** Passes one input to the controller, and handles its effects once the inputs already queued have had their turn. */
     void deliver(Consumer<SiteController> input) {
-        input.accept(controller);
+        runGuarded(() -> input.accept(controller));
+        requestFlush();
+    }
+
+    /** See {@link LeaderContext#sendImmediately}. */
+    void sendImmediately(String site, SiteMessage.Builder message) {
+        context.sendImmediately(site, message);
         requestFlush();
     }
 
@@ -86,7 +98,16 @@ final class LeaderRuntime {
     private void requestFlush() {
         if (!flushRequested) {
             flushRequested = true;
-            loop.execute(this::flush);
+            loop.execute(() -> runGuarded(this::flush));
+        }
+    }
+
+    /** Only entries of whole transactions have left the controller, so a failure here is as safe as a crash. */
+    private void runGuarded(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException e) {
+            onFailure.accept(e);
         }
     }
 
@@ -143,7 +164,7 @@ final class LeaderRuntime {
     }
 
     private void sendFrame(Output.NodeFrame frame) {
-        sender.send(new NodeId(siteId, frame.node()), frame.frame());
+        sender.send(new NodeId(context.getSiteId(), frame.node()), frame.frame());
     }
 
     private void sendEnvelope(String site, List<Integer> nodes, SiteEnvelope envelope, boolean background) {

@@ -17,7 +17,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.RelayedEnvelope;
-import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.platform.EventLoop;
@@ -26,6 +26,7 @@ import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.replication.ReplicatedLog;
 import io.edgebid.node.replication.SiteLog;
+import io.edgebid.node.validation.FrameFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,9 @@ public final class Node implements NodeService, FrameReceiver {
 
     private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
 
+    /** Bounds the rate of elections, since a peer repeats its input as soon as it sees a new leader. */
+    private static final long FAILED_TERM_DELAY = Timing.fromMillis(100);
+
     private final NodeSettings settings;
     private final Platform platform;
     private final EventLoop loop;
@@ -47,6 +51,7 @@ public final class Node implements NodeService, FrameReceiver {
     private final ReplicatedLog log;
     private final Worker worker;
     private final Gateway gateway;
+    private final FrameFilter filter;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private Directory directory;
     private @Nullable LeaderRuntime leadership;
@@ -54,6 +59,7 @@ public final class Node implements NodeService, FrameReceiver {
     private LeaderNotice latestNotice = LeaderNotice.getDefaultInstance();
     private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
     private List<NodeId> connectedNodes = List.of();
+    private long failedTermCount;
     private boolean gatewayTickScheduled;
     private boolean joined;
     private boolean stopping;
@@ -75,6 +81,7 @@ public final class Node implements NodeService, FrameReceiver {
                 report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
         this.gateway = new Gateway(
                 incarnation, request -> sendToLeader(Frame.newBuilder().setRequest(request)));
+        this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
     }
@@ -114,21 +121,38 @@ public final class Node implements NodeService, FrameReceiver {
 
     @Override
     public void receive(NodeId sender, Frame frame, long arrivalNanos) {
-        if (!sender.site().equals(settings.id().site())) {
-            if (frame.hasEnvelope()) {
-                receiveEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos);
+        // Other sites send only envelopes, and this one never does.
+        if (sender.site().equals(settings.id().site()) == frame.hasEnvelope()) {
+            return;
+        }
+        if (frame.hasReplication()) {
+            log.receive(sender.index(), frame.getReplication());
+        } else if (frame.hasEnvelope() && leadership == null) {
+            // Unchanged, since the leader may understand more of it.
+            sendToLeader(Frame.newBuilder()
+                    .setRelayed(
+                            RelayedEnvelope.newBuilder().setSite(sender.site()).setEnvelope(frame.getEnvelope())));
+        } else if (!stopped && (leadership != null || isFromLeader(frame))) {
+            Frame valid = filter.filterFrame(sender, frame);
+            if (valid != null) {
+                dispatchFrame(sender, valid, arrivalNanos);
             }
-            return;
         }
-        if (stopped && !frame.hasReplication()) {
-            return;
-        }
+    }
+
+    private static boolean isFromLeader(Frame frame) {
+        return frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice();
+    }
+
+    private void dispatchFrame(NodeId sender, Frame frame, long arrivalNanos) {
         long nowNanos = loop.nanoTime();
-        if (frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice()) {
+        if (isFromLeader(frame)) {
             gateway.recordLeaderContact(nowNanos);
         }
         switch (frame.getBodyCase()) {
-            case REPLICATION -> log.receive(sender.index(), frame.getReplication());
+            case ENVELOPE ->
+                deliverIfLeading(controller ->
+                        controller.handleEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos, nowNanos));
             case RELAYED ->
                 deliverIfLeading(controller -> controller.handleEnvelope(
                         frame.getRelayed().getSite(), frame.getRelayed().getEnvelope(), nowNanos, nowNanos));
@@ -140,7 +164,7 @@ public final class Node implements NodeService, FrameReceiver {
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
             case REPLY -> gateway.handleReply(frame.getReply(), nowNanos);
             case LEADER_NOTICE -> handleLeaderNotice(sender, frame.getLeaderNotice());
-            case ENVELOPE, BODY_NOT_SET -> {}
+            case REPLICATION, BODY_NOT_SET -> {}
         }
     }
 
@@ -194,6 +218,15 @@ public final class Node implements NodeService, FrameReceiver {
         return worker.getLeaseExpiryCount();
     }
 
+    public long getInvalidFrameCount() {
+        return filter.getInvalidFrameCount();
+    }
+
+    /** Returns how many of this node's terms as leader an exception has ended. */
+    public long getFailedTermCount() {
+        return failedTermCount;
+    }
+
     @Override
     public void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult) {
         log.forceRecovery(onResult);
@@ -205,7 +238,8 @@ public final class Node implements NodeService, FrameReceiver {
                     new LeaderContext(settings.id(), directory, ledger, platform.random(), loop.nanoTime());
             SiteController controller =
                     new SiteController(context, settings.policy(), latestSummary, log, platform.wallClock()::millis);
-            leadership = new LeaderRuntime(settings.id().site(), controller, log, replica, loop, this::send, observer);
+            leadership =
+                    new LeaderRuntime(context, controller, log, replica, loop, this::send, observer, this::abandonTerm);
         }
     }
 
@@ -216,18 +250,20 @@ public final class Node implements NodeService, FrameReceiver {
         }
     }
 
+    /**
+     * Everything that the controller has changed is its own copy, so a new term recovers from its defect. A halt would
+     * also stop this machine's tasks, and the input's sender would then halt the next leader (journal/peer-input.md).
+     */
+    private void abandonTerm(RuntimeException error) {
+        failedTermCount++;
+        stopLeading();
+        platform.recoverableErrorHandler().accept(error);
+        loop.schedule(FAILED_TERM_DELAY, log::restartTerm);
+    }
+
     private void deliverIfLeading(Consumer<SiteController> input) {
         if (leadership != null) {
             leadership.deliver(input);
-        }
-    }
-
-    private void receiveEnvelope(String site, SiteEnvelope envelope, long arrivalNanos) {
-        if (leadership != null) {
-            leadership.deliver(controller -> controller.handleEnvelope(site, envelope, arrivalNanos, loop.nanoTime()));
-        } else {
-            sendToLeader(Frame.newBuilder()
-                    .setRelayed(RelayedEnvelope.newBuilder().setSite(site).setEnvelope(envelope)));
         }
     }
 
@@ -281,6 +317,13 @@ public final class Node implements NodeService, FrameReceiver {
                 gateway.tick(loop.nanoTime());
                 scheduleGatewayTick();
             });
+        }
+    }
+
+    private void sendToSite(String site, SiteMessage.Builder message) {
+        // A relayed envelope can name any site.
+        if (leadership != null && !site.equals(settings.id().site()) && directory.containsSite(site)) {
+            leadership.sendImmediately(site, message);
         }
     }
 

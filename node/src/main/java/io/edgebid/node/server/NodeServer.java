@@ -103,7 +103,8 @@ public final class NodeServer {
                 dataDirectory.openDisk(config.settings().directory().getSite(id.site())),
                 InstantSource.system(),
                 random,
-                fatalErrorHandler);
+                fatalErrorHandler,
+                new RecoverableErrorLog(loop));
         transport.restoreAddresses(platform.disk());
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));

@@ -1,0 +1,202 @@
+package io.edgebid.node.validation;
+
+import static java.util.Map.entry;
+
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.ProtocolMessageEnum;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.EventDetails;
+import io.edgebid.core.proto.EventGap;
+import io.edgebid.core.proto.EventKind;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.TaskKind;
+import io.edgebid.core.proto.TaskState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a frame may contain. A key matches every field whose full name, such as {@code edgebid.Bid.machine}, ends with
+ * it, and the longest matching key applies. A test fails for a text, list or enum that has no rule here.
+ */
+final class FrameRules {
+    /** Inclusive. A value above a {@code saturating} range becomes its maximum, since the receiver counts on from it. */
+    record Range(long min, long max, boolean saturating) {
+        Range(long min, long max) {
+            this(min, max, false);
+        }
+    }
+
+    /** A text that is too long is truncated if it is {@code prose}, and otherwise invalid. */
+    record TextLimit(int maxBytes, boolean prose) {}
+
+    // The ranges of numbers with no key below. Sums of a few do not overflow. Unsigned fixed-width types are opaque.
+    static final Range INT32_RANGE = new Range(0, ApiLimits.MAX_RESOURCE_AMOUNT);
+    static final Range INT64_RANGE = new Range(0, 1L << 59);
+    static final Range SIGNED_RANGE = new Range(-INT64_RANGE.max(), INT64_RANGE.max());
+    static final Range DECIMAL_RANGE = new Range(0, Integer.MAX_VALUE);
+
+    private static final Range ID = new Range(0, Long.MAX_VALUE);
+    private static final Range UNCHECKED = new Range(Long.MIN_VALUE, Long.MAX_VALUE);
+    private static final Range MACHINE = new Range(0, Site.MAX_MACHINE_COUNT - 1);
+    private static final Range PRIORITY = new Range(0, ApiLimits.MAX_PRIORITY);
+    /** The API promises that a token is exact as a JSON number. */
+    private static final long MAX_FENCING_TOKEN = (1L << 53) - 1;
+
+    static final Map<String, Range> NUMBER_RANGES = Map.ofEntries(
+            entry(".id", ID),
+            entry("_id", ID),
+            entry("_ids", ID),
+            entry(".machine", MACHINE),
+            entry(".machines", MACHINE),
+            entry("priority", PRIORITY),
+            entry(".slots", new Range(0, 1 << 20)),
+            entry(".epoch", new Range(0, FencingToken.getEpoch(MAX_FENCING_TOKEN) - 1)),
+            entry(".fencing_token", new Range(0, MAX_FENCING_TOKEN)),
+            entry(".elapsed_ms", new Range(0, 2_000L * ApiLimits.MAX_DURATION_S, true)),
+            entry(".failure_count", new Range(0, INT32_RANGE.max(), true)),
+            entry(".duration_ms", new Range(0, 1_000L * ApiLimits.MAX_DURATION_S)),
+            entry(".latency_limit_ms", new Range(0, ApiLimits.MAX_LATENCY_LIMIT_MS)),
+            entry(".age_nanos", new Range(0, Timing.RETENTION)),
+            entry(".shed_task_count", new Range(0, ApiLimits.MAX_SHED_TASK_COUNT)),
+            entry(".rtt_samples_micros", new Range(0, Integer.MAX_VALUE)),
+            entry(".max_execution_count", new Range(-1, Integer.MAX_VALUE)),
+            // These are only displayed or compared.
+            entry("_micros", UNCHECKED),
+            entry("unix_millis", UNCHECKED),
+            entry("EventCursor.id", UNCHECKED),
+            entry(".reserve_price", UNCHECKED),
+            // The leader answers with the machines that the site has.
+            entry("SubmitTask.machine", UNCHECKED),
+            entry("DrainRequest.machine", UNCHECKED));
+
+    private static final TextLimit NAME = new TextLimit(ApiLimits.MAX_NAME_BYTES, false);
+    private static final TextLimit PROSE = new TextLimit(2048, true);
+    static final TextLimit DEFAULT_TEXT_LIMIT = new TextLimit(4096, false);
+
+    /** For strings and bytes. They keep each ledger row far below the limit of a log entry. */
+    static final Map<String, TextLimit> TEXT_LIMITS = Map.ofEntries(
+            entry(".id", NAME),
+            entry("_id", NAME),
+            entry("_ids", NAME),
+            entry("site", NAME),
+            entry(".origin", NAME),
+            entry(".host", NAME),
+            entry(".witnesses", NAME),
+            entry(".model", NAME),
+            entry(".models", NAME),
+            entry(".district", NAME),
+            entry(".allowed_districts", NAME),
+            entry("PolicyEntry.key", NAME),
+            entry("failure", PROSE),
+            entry("reason", PROSE),
+            entry("_error", PROSE),
+            entry(".detail", PROSE),
+            entry(".parameters", new TextLimit(ApiLimits.MAX_PARAMETERS_BYTES, false)),
+            // A shed derives longer keys from its client's.
+            entry(".idempotency_key", new TextLimit(2 * ApiLimits.MAX_IDEMPOTENCY_KEY_LENGTH, false)),
+            entry(".endpoint", new TextLimit(2048, false)),
+            entry(".after_id", new TextLimit(16 << 10, false)),
+            entry("Checkpoint.state", new TextLimit(4096, false)),
+            entry("Frame.replication", new TextLimit(Integer.MAX_VALUE, false)));
+
+    /** For a list that no row stores, and that costs time and memory in proportion to its frame. */
+    static final int FRAME_BOUNDED = Integer.MAX_VALUE;
+
+    static final Map<String, Integer> MAX_LIST_SIZES = Map.ofEntries(
+            entry(".allowed_districts", 32),
+            entry(".witnesses", 16),
+            entry(".voters", 16),
+            entry(".quotas", 64),
+            entry(".kinds", 256),
+            entry(".rtt_samples_micros", 256),
+            entry(".models", 1024),
+            entry(".slots", 1024),
+            entry(".free_slots", Site.MAX_MACHINE_COUNT),
+            entry(".free_memory_mib", Site.MAX_MACHINE_COUNT),
+            entry(".machines", Site.MAX_MACHINE_COUNT),
+            entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),
+            entry(".announcements", FRAME_BOUNDED),
+            entry(".blocked_tasks", FRAME_BOUNDED),
+            entry(".candidates", FRAME_BOUNDED),
+            entry(".events", FRAME_BOUNDED),
+            entry(".excluded_slots", FRAME_BOUNDED),
+            entry(".executions", FRAME_BOUNDED),
+            entry(".forget_execution_ids", FRAME_BOUNDED),
+            entry(".holds", FRAME_BOUNDED),
+            entry(".messages", FRAME_BOUNDED),
+            entry(".model_hashes", FRAME_BOUNDED),
+            entry(".offers", FRAME_BOUNDED),
+            entry(".peers", FRAME_BOUNDED),
+            entry(".policy", FRAME_BOUNDED),
+            entry(".quarantined_slots", FRAME_BOUNDED),
+            entry(".results", FRAME_BOUNDED),
+            entry(".site_leases", FRAME_BOUNDED),
+            entry(".starts", FRAME_BOUNDED),
+            entry(".statuses", FRAME_BOUNDED),
+            entry(".stops", FRAME_BOUNDED),
+            entry(".tasks", FRAME_BOUNDED));
+
+    /** What an unknown value of each of these enums becomes. */
+    static final List<ProtocolMessageEnum> ENUM_FALLBACKS = List.of(
+            DeclineReason.DECLINE_REASON_UNSPECIFIED,
+            RefusalReason.REFUSAL_REASON_UNSPECIFIED,
+            MoveCause.MOVE_CAUSE_UNSPECIFIED,
+            StopReason.STOP_REASON_SUSPENDED,
+            ErrorCode.ERROR_CODE_UNAVAILABLE,
+            EventGap.EVENT_GAP_UNKNOWN_CURSOR);
+
+    /** No known value can safely stand for an unknown one of these, so that is invalid. */
+    static final List<EnumDescriptor> CLOSED_ENUMS = List.of(
+            TaskKind.getDescriptor(),
+            TaskState.getDescriptor(),
+            Outcome.getDescriptor(),
+            PlacementPhase.getDescriptor(),
+            ExecutionPhase.getDescriptor(),
+            EventKind.getDescriptor());
+
+    /**
+     * An invalid value invalidates the messages around it up to the nearest of these fields, which is omitted. The
+     * protocol treats each as a lost message, and loses nothing else with it.
+     */
+    static final Set<String> OMISSIBLE_FIELDS = Set.of(
+            "SiteEnvelope.messages",
+            "SiteEnvelope.report",
+            "SiteEnvelope.echo",
+            "LeaseRequest.statuses",
+            "Claims.announcements",
+            "Probe.models",
+            ".failures",
+            "WorkerReport.executions",
+            "ExecutionStatus.assignment",
+            "WorkerCommand.site_leases",
+            "WorkerCommand.starts",
+            "WorkerCommand.stops",
+            "LeaderNotice.peers",
+            "EventPage.events");
+
+    /** These state requirements, so anything unknown in them is invalid. Elsewhere an unknown field is removed. */
+    static final Set<String> STRICT_FIELDS = Set.of("ForwardedRequest.request", "Announcement.spec");
+
+    static final Set<String> REQUIRED_FIELDS =
+            Set.of(".spec", "TaskSpec.id", "ClientRequest.idempotency_key", "ForwardedReply.reply");
+
+    /** These never name the receiver's site, which would then be its own peer. */
+    static final Set<String> OTHER_SITE_FIELDS = Set.of("LeaseGrant.witnesses", "PeerSummary.site");
+
+    /** Bytes that are a serialized message. */
+    static final Map<String, Message> EMBEDDED_MESSAGES = Map.of("Event.details", EventDetails.getDefaultInstance());
+
+    private FrameRules() {}
+}
