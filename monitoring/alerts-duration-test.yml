@@ -14,6 +14,7 @@ tests:
       - {series: 'edgebid_site_oldest_hold_age_seconds{job="edgebid-a",instance="a0",site="a",node="0"}', values: 4x9 stale _x229 0x20}
       - {series: 'edgebid_site_failure_tolerance{job="edgebid-a",instance="a0",site="a",node="0"}', values: 0x9 stale _x229 1x20}
       - {series: 'edgebid_site_tasks{job="edgebid-a",instance="a0",site="a",node="0",state="placed"}', values: 2x9 stale _x229 2x20}
+      - {series: 'edgebid_site_assigned_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 2x9 stale _x229 2x20}
       - {series: 'edgebid_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a"}', values: 9x9 stale _x229 2x20}
       - {series: 'edgebid_site_failing_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}
       - {series: 'edgebid_site_quarantined_machines{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x9 stale _x229 0x20}

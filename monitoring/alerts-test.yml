@@ -15,10 +15,10 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'edgebid_site_tasks{site="a",state="placed"}', values: 5x9}
+      - {series: 'edgebid_site_assigned_tasks{site="a"}', values: 5x9}
       - {series: 'edgebid_executions{site="a",origin="a"}', values: 4x9}
       - {series: 'edgebid_executions{site="b",origin="a"}', values: 1 1 2x7}
-      - {series: 'edgebid_site_tasks{site="b",state="placed"}', values: 5x9}
+      - {series: 'edgebid_site_assigned_tasks{site="b"}', values: 5x9}
       - {series: 'edgebid_executions{site="b",origin="b"}', values: 5 6 5 6 5 6 5 6 6 5}
     alert_rule_test:
       - alertname: EdgebidDuplicateExecutions
@@ -164,11 +164,11 @@ tests:
           - exp_labels: {site: a, node: "0", severity: warning}
             exp_annotations: {summary: "Node a/0 refused its new files; /v1/node has the cause."}
 
-  # The surplus execution of site b belongs to a task that hangs while it starts.
+  # One task of site b hangs while it starts, so it has an execution but is pending.
   - interval: 1m
     input_series:
       - {series: 'edgebid_site_tasks{site="b",state="placed"}', values: 4x9}
-      - {series: 'edgebid_site_failing_tasks{site="b"}', values: 1x9}
+      - {series: 'edgebid_site_assigned_tasks{site="b"}', values: 5x9}
       - {series: 'edgebid_executions{site="b",origin="b"}', values: 5x9}
     alert_rule_test:
       - {alertname: EdgebidDuplicateExecutions, eval_time: 8m, exp_alerts: []}

@@ -44,14 +44,11 @@ groups:
           summary: "Site {{ $labels.site }} or one of its machines has reserved more {{ $labels.resource }} than it declares."
 
       # Nodes are scraped at different moments, so a moving task can be counted twice. The windows discard that.
-      # A failing task is pending, but may have an execution. Old counts would raise false alerts, so without a leader
-      # the alert only keeps its state.
+      # Old counts would raise false alerts, so without a leader the alert only keeps its state.
       - alert: EdgebidDuplicateExecutions
         expr: |
           label_replace(min_over_time(sum by (origin) (edgebid_executions)[2m:15s]), "site", "$1", "origin", "(.*)")
-            > on (site) sum by (site) (
-              max by (site, state) (max_over_time(edgebid_site_tasks{state="placed"}[3m]))
-                or max by (site) (max_over_time(edgebid_site_failing_tasks[3m])))
+            > on (site) max by (site) (max_over_time(edgebid_site_assigned_tasks[3m]))
             or on (site) (edgebid:site:leaderless
               and on (site) ALERTS{alertname="EdgebidDuplicateExecutions", alertstate="firing"})
         for: 1m
