@@ -10,6 +10,11 @@
   <artifactId>edgebid-cli</artifactId>
   <description>The edgebid command.</description>
 
+  <properties>
+    <!-- The tests' JVM mostly waits, so C2 and G1 would only take the cores from the nodes that it starts. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.edgebid</groupId>

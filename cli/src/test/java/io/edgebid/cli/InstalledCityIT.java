@@ -24,11 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operations.md on real processes from the archive. It is one test, since each start costs seconds. */
+@Tag("slow")
 class InstalledCityIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path root;

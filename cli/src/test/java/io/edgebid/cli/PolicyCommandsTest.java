@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Drains, undrains and recalls through the command line, on real processes. */
+@Tag("slow")
 class PolicyCommandsTest {
     private static final String TASK_OPTIONS =
             " --kind camera --model m --accelerator-slots 1 --memory-mib 1 --uplink-mbps 1"

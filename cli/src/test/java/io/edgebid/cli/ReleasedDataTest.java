@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs this build on the data directories and generated files that a release wrote. */
 @Timeout(240)
+@Tag("slow")
 class ReleasedDataTest {
     private static final List<String> EXECUTION_FIELDS =
             List.of("state", "site", "machine", "fencing_token", "ready", "endpoint");
