@@ -37,4 +37,8 @@ They are addressed as `/v1/task?id=`. A placeholder such as `/v1/tasks/-?id=` wo
 id, and a proxy that drops the query would address that task. Without its query, the separate route gets 400.
 
 The rule is therefore not in `TaskSubmission`, which old run records and retries must still parse. The routes and the scenario
-reader apply it.
+reader apply it. A submission with an idempotency key goes to the leader with its rejection attached, since a 400 for the retry of an
+accepted submission would claim that nothing had changed.
+
+Checked once on real processes: 0.1.0 stored five such ids, the nodes were upgraded, and through nginx each retry got its original
+answer and each cancel stopped its own task.

@@ -53,7 +53,7 @@ final class RequestHandler {
                         caller,
                         request,
                         request.getSubmit().getSpec().getId(),
-                        open -> submit(request.getSubmit(), open, firstSentNanos));
+                        open -> submit(request, open, firstSentNanos));
             case OFFLOAD_TASK_ID ->
                 executeMove(caller, request, request.getOffloadTaskId(), MoveCause.MOVE_CAUSE_OFFLOAD);
             case RECALL_TASK_ID -> executeMove(caller, request, request.getRecallTaskId(), MoveCause.MOVE_CAUSE_RECALL);
@@ -126,12 +126,14 @@ final class RequestHandler {
                 () -> components.origin.answerUnstarted(taskId, open, deadlineNanos));
     }
 
-    private void submit(SubmitTask submission, OpenRequest request, long firstSentNanos) {
-        ClientReply error = findSubmissionError(submission);
+    private void submit(ClientRequest request, OpenRequest open, long firstSentNanos) {
+        ClientReply error = request.getRejection().isEmpty()
+                ? findSubmissionError(request.getSubmit())
+                : createInvalidReply(request.getRejection());
         if (error != null) {
-            requests.answer(request, error);
+            requests.answer(open, error);
         } else {
-            components.moves.submit(markExecutor(submission), request, firstSentNanos);
+            components.moves.submit(markExecutor(request.getSubmit()), open, firstSentNanos);
         }
     }
 
@@ -247,6 +249,7 @@ final class RequestHandler {
         byte[] operation = request.toBuilder()
                 .clearIdempotencyKey()
                 .clearAgeNanos()
+                .clearRejection()
                 .build()
                 .toByteArray();
         CRC32 high = new CRC32();

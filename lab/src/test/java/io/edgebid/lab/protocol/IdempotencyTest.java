@@ -1,6 +1,7 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.ErrorCode.ERROR_CODE_IDEMPOTENCY_KEY_REUSED;
+import static io.edgebid.core.proto.ErrorCode.ERROR_CODE_INVALID_REQUEST;
 import static io.edgebid.core.proto.ErrorCode.ERROR_CODE_TASK_EXISTS;
 import static io.edgebid.core.proto.ErrorCode.ERROR_CODE_TASK_NOT_FOUND;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
@@ -76,6 +77,16 @@ class IdempotencyTest extends AbstractProtocolTest {
         assertError(sendRequest(ORIGIN, submission), ERROR_CODE_IDEMPOTENCY_KEY_REUSED);
 
         assertRunningAt(TASK, HOST);
+    }
+
+    @Test
+    void submissionThatTheApiNowRejectsGetsOnlyItsStoredAnswer() {
+        ClientRequest.Builder rejected = submission.clone().setRejection("id must not");
+        assertError(sendRequest(ORIGIN, rejected.clone().setIdempotencyKey("new")), ERROR_CODE_INVALID_REQUEST);
+        ClientReply original = sendRequest(ORIGIN, submission);
+
+        assertPlaced(original.getAnswer(), ORIGIN);
+        assertThat(sendRequest(ORIGIN, rejected)).isEqualTo(original);
     }
 
     @Test

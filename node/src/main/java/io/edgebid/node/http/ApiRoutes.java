@@ -13,7 +13,6 @@ import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
-import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.node.config.TokenFile.Role;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
@@ -44,7 +43,7 @@ final class ApiRoutes {
     }
 
     private void addTaskRoutes(Duration readTimeout) {
-        router.addLeaderRoute(POST, "/v1/tasks", (request, call) -> call.setSubmit(parseSubmission(request)));
+        router.addLeaderRoute(POST, "/v1/tasks", ApiRoutes::setSubmission);
         // The one POST that changes nothing.
         router.addRoute(POST, "/v1/dry-run", new Route(Role.READ_ONLY, Router.MAX_BODY_BYTES, this::predictAnswer));
         TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) -> {
@@ -96,15 +95,26 @@ final class ApiRoutes {
         router.addRoute(GET, "/readyz", new Route(null, 0, (_, responder) -> sendReadiness(responder)));
     }
 
-    private static SubmitTask parseSubmission(ApiRequest request) {
+    /** Only the leader knows whether a key repeats a submission of an earlier release, which accepted any id. */
+    private static void setSubmission(ApiRequest request, ClientRequest.Builder call) {
+        boolean hasKey = !call.getIdempotencyKey().isEmpty();
+        TaskSubmission task = hasKey ? request.parseBody(TaskSubmission.class) : parseNewTask(request);
+        call.setSubmit(ApiConversions.toSubmitTask(task));
+        if (!TaskIds.isSafeInPath(task.id())) {
+            call.setRejection(TaskIds.describeRejection("id"));
+        }
+    }
+
+    private static TaskSubmission parseNewTask(ApiRequest request) {
         TaskSubmission task = request.parseBody(TaskSubmission.class);
         var _ = ApiRequest.validateInput(() -> TaskIds.checkNewId("id", task.id()));
-        return ApiConversions.toSubmitTask(task);
+        return task;
     }
 
     private void predictAnswer(ApiRequest request, Responder responder) {
-        ClientRequest call =
-                ClientRequest.newBuilder().setDryRun(parseSubmission(request)).build();
+        ClientRequest call = ClientRequest.newBuilder()
+                .setDryRun(ApiConversions.toSubmitTask(parseNewTask(request)))
+                .build();
         service.handleRequest(
                 call,
                 reply -> LeaderReplies.sendReply(

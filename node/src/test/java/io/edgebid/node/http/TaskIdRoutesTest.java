@@ -80,6 +80,15 @@ class TaskIdRoutesTest {
     }
 
     @Test
+    void leavesTheRejectionOfASubmissionWithAKeyToTheLeader() throws IOException {
+        server.sendRequest("POST /v1/tasks", formatSubmission("a/b"), "Idempotency-Key: 1");
+        server.sendRequest("POST /v1/tasks", formatSubmission("a"), "Idempotency-Key: 2");
+
+        assertThat(server.requests.getFirst().getRejection()).startsWith("id must not");
+        assertThat(server.requests.getLast().getRejection()).isEmpty();
+    }
+
+    @Test
     void requiresExactlyOneIdInTheQuery() throws IOException {
         for (String query : List.of("", "?id=", "?id=a&id=b", "?task=a")) {
             assertThat(server.sendRequest("DELETE /v1/task" + query, "").status())
