@@ -66,8 +66,13 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                 .filter(execution -> execution.endUs() + Execution.MAX_STEP_INTERVAL_US >= outage.scheduledUs()
                         && execution.stopUs() >= outage.appliedUs())
                 .isPresent();
+        // An announcement can arrive long after its request was answered, and an owed move has no open request.
+        boolean wasAnnounced = admission.isHold()
+                && task.reservations().stream()
+                        .anyMatch(other -> other.isHold() && beforeOutage.contains(other.getStartUs()));
         // The record does not say when an unrequested move began.
         return admission.isUnrequested()
+                || wasAnnounced
                 || hasUnrecordedOffload(task, beforeOutage)
                 || task.requests().stream()
                         .anyMatch(request -> wasOpenDuring(request, beforeOutage)

@@ -60,6 +60,15 @@ class HoldExpiryCheckTest extends CheckerFixture {
     }
 
     @Test
+    void acceptsHoldOfTaskThatWasAnnouncedJustBeforeQuorumLoss() {
+        record.addSubmit(0, "b", createRefused(100))
+                .addHold("b", HOST, 4000, 9500)
+                .addSitePause(HOST, 4500, 9000)
+                .addHold("b", HOST, 9400, 9500);
+        assertNoViolation();
+    }
+
+    @Test
     void acceptsEntryOfShedWithUnknownOutcome() {
         record.addPreload("b", 0, END_MS, null)
                 .addHold("a", HOST, 4000, 9500)
