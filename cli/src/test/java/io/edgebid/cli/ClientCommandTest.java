@@ -8,6 +8,10 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainView;
+import io.edgebid.core.proto.Event;
+import io.edgebid.core.proto.EventDetails;
+import io.edgebid.core.proto.EventKind;
+import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.MachineList;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.MoveCause;
@@ -204,6 +208,23 @@ class ClientCommandTest implements NodeService {
                         "failing tasks: 1; unreachable tasks: 2; delayed moves: 3; quarantined machines: 4; quarantined slots: 5",
                         "machine (exit 1)",
                         "slots 2,3 (exit 2)");
+    }
+
+    @Test
+    void showsTheCauseOfAFailureInTheHistory() {
+        EventDetails details = EventDetails.newBuilder()
+                .setDetail("exit \"1\"\n")
+                .setFailureCount(2)
+                .build();
+        reply.setEvents(EventPage.newBuilder()
+                .addEvents(Event.newBuilder()
+                        .setKind(EventKind.EVENT_KIND_FAILED)
+                        .setTaskId("gate")
+                        .setDetails(details.toByteString())));
+        assertThat(runCommand("history gate --dir DIR --site a")).isZero();
+        assertThat(output.toString())
+                .hasLineCount(1)
+                .contains("failed task=gate failure_count=2 detail=\"exit \\\"1\\\"\\n\"");
     }
 
     @Test

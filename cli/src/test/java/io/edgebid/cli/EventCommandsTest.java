@@ -54,11 +54,8 @@ class EventCommandsTest {
 
             ProcessHandle.of(manifest.nodes().get(leader).pid()).orElseThrow().destroyForcibly();
             waitUntil(
-                    "the task restarts",
-                    () -> lines.stream()
-                                    .filter(line -> line.type() == EventType.STARTED)
-                                    .count()
-                            > 1);
+                    "the task is ready on another machine",
+                    () -> lines.stream().anyMatch(line -> line.type() == EventType.READY && line.machine() != leader));
 
             List<TaskEvent> events = lines.stream()
                     .filter(line -> line.type() != EventType.HEARTBEAT)
@@ -76,9 +73,11 @@ class EventCommandsTest {
                     .hasLineCount(1)
                     .contains(
                             "started task=gate site=a machine=" + task.machine(),
-                            events.getLast().cursor());
+                            events.get(events.size() - 2).cursor());
+            assertThat(runCommand(0, "history gate"))
+                    .hasLineCount(events.size())
+                    .contains("placed task=gate cause=submission");
         }
-        assertThat(runCommand(0, "history gate")).hasLineCount(3).contains("placed task=gate cause=submission");
         assertThat(runCommand(0, "refusals --since 10m")).contains("refused task=large");
         assertThat(runCommand(0, "refusals --until 10m --json").strip()).isEqualTo("{\"refusals\":[]}");
         assertThat(runCommand(2, "history unknown")).contains("not the origin");

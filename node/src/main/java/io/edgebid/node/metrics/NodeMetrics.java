@@ -69,6 +69,11 @@ public final class NodeMetrics {
                         .forEach((origin, count) -> sink.call(count.doubleValue(), origin)));
         registry.addCounter(
                 "fenced_executions_total", "Executions stopped because their lease ended.", node::getLeaseExpiryCount);
+        registry.addCounter(
+                "invalid_frames_total",
+                "Frames that this node repaired or dropped, usually because their sender runs a newer release.",
+                node::getInvalidFrameCount);
+        registry.addCounter("failed_terms_total", "Terms as leader that a defect ended.", node::getFailedTermCount);
     }
 
     /** The library's JVM metrics would load JMX. */
