@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * blocks. Each replica packs by its own clock, so only the rows and their order are the same on all of them.
  */
 final class RowQueue<T extends MessageLite> {
-    /** A burst of this size pays nothing for packing. */
+    /** A burst of this many placements pays nothing for packing. */
     static final int MAX_RECENT_ROW_COUNT = 4096;
 
     private static final int MAX_RECENT_BYTES = 2 << 20;
