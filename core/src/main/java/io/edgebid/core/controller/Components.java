@@ -1,5 +1,7 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.health.MachineSelector;
+import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.host.Host;
 import io.edgebid.core.leader.EventWriter;
@@ -21,6 +23,7 @@ import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.Prober;
+import io.edgebid.core.policy.Departures;
 import io.edgebid.core.policy.Drainer;
 import io.edgebid.core.policy.Evictions;
 import io.edgebid.core.policy.MovePlanner;
@@ -40,6 +43,7 @@ final class Components {
     final WorkerLeases workers;
     final SheddingState shedding;
     final ClaimTable claims;
+    final Quarantines quarantines;
     final CapacityPolicy capacity;
     final Bidder bidder;
     final Manager manager;
@@ -56,6 +60,7 @@ final class Components {
     final Shedder shedder;
     final RoomMaker roomMaker;
     final ReturnPlanner returns;
+    final Departures departures;
     final Drainer drainer;
 
     Components(
@@ -72,13 +77,15 @@ final class Components {
         workers = new WorkerLeases(context, holder);
         prober = new Prober(context, peers, workers::describeModels);
         claims = new ClaimTable(context);
-        capacity = new CapacityPolicy(context, workers, claims);
+        quarantines = new Quarantines(context, workers, eventWriter);
+        MachineSelector selector = new MachineSelector(context, workers, quarantines);
+        capacity = new CapacityPolicy(context, workers, selector, claims);
         shedding = new SheddingState(context, capacity);
         bidder = new Bidder(context, capacity, shedding, policy);
         requests = new RequestTable(context);
         manager = new Manager(context, peers, prober, grantor, policy, requests::isOverloaded);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
-        supervisor = new ExecutionSupervisor(context, workers, holder);
+        supervisor = new ExecutionSupervisor(context, workers, holder, selector, quarantines);
         host = new Host(context, supervisor);
         EventRecorder events = new EventRecorder(context, eventWriter);
         eventQueries = new EventQueries(context, eventWriter, requests);
@@ -90,6 +97,7 @@ final class Components {
         shedder = new Shedder(context, capacity, moves, evictions);
         roomMaker = new RoomMaker(context, capacity, moves, evictions);
         returns = new ReturnPlanner(context, capacity, shedding, moves, planner);
-        drainer = new Drainer(context, evictions, supervisor);
+        departures = new Departures(context);
+        drainer = new Drainer(context, evictions, supervisor, departures, quarantines);
     }
 }

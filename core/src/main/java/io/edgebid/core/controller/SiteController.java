@@ -149,6 +149,7 @@ public final class SiteController {
     private void start() {
         started = true;
         components.origin.start();
+        components.quarantines.start();
         components.supervisor.start();
         components.prober.start();
         context.schedule(0, this::tick);
@@ -211,7 +212,11 @@ public final class SiteController {
             }
             case STATUS -> handleStatus(site, message.getStatus(), overtaken);
             case EVICTION -> components.planner.handleEviction(site, message.getEviction());
-            case EVICTION_REFUSAL -> components.evictions.handleRefusal(site, message.getEvictionRefusal());
+            case EVICTION_REFUSAL -> {
+                components.evictions.handleRefusal(site, message.getEvictionRefusal());
+                components.supervisor.handleEvictionRefusal(
+                        site, message.getEvictionRefusal().getAttempt());
+            }
             case PROBE -> components.prober.handleProbe(site, message.getProbe());
             case PROBE_REPLY ->
                 components.prober.handleProbeReply(components.peers.getPeer(site), message.getProbeReply());
@@ -221,7 +226,9 @@ public final class SiteController {
             case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
             case RELAYED_RELEASE -> components.releaseRelay.handleMessage(site, message.getRelayedRelease());
             case CLAIMS -> components.claims.replaceClaims(site, message.getClaims());
-            case HEALTH, DRAIN, BODY_NOT_SET -> {}
+            case HEALTH -> components.supervisor.handleAccusation(message.getHealth());
+            case DRAIN -> components.departures.handleMessage(site, message.getDrain());
+            case BODY_NOT_SET -> {}
         }
     }
 

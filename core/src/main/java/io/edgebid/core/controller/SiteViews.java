@@ -17,6 +17,7 @@ import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.HoldList;
 import io.edgebid.core.proto.HoldView;
 import io.edgebid.core.proto.ListTasks;
+import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.MachineList;
 import io.edgebid.core.proto.PeerList;
 import io.edgebid.core.proto.PeerView;
@@ -29,6 +30,7 @@ import io.edgebid.core.proto.TaskRecord;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,12 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setFailingTaskCount(counts.getFailingCount())
                         .setUnreachableTaskCount(counts.getUnreachableCount())
                         .setDelayedMoveCount(counts.getDelayedCount())
+                        .setQuarantinedMachineCount((int) capacity.listMachineHealth().stream()
+                                .filter(MachineHealth::getQuarantined)
+                                .count())
+                        .setQuarantinedSlotCount(capacity.listMachineHealth().stream()
+                                .mapToInt(health -> listQuarantinedSlots(health).size())
+                                .sum())
                         .setDrainState(capacity.getDrainState())
                         .setShedding(components.shedding.isShedding()))
                 .build();
@@ -122,10 +130,14 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         for (Machine machine : context.getSite().machines()) {
             int index = machines.getMachinesCount();
             Resources free = capacity.getFreeOnMachine(index);
+            MachineHealth health = capacity.getHealth(index);
             machines.addMachinesBuilder()
                     .setNode(machine.node())
                     .setAvailable(components.workers.isAvailable(index))
                     .setDraining(capacity.isDraining(index))
+                    .setQuarantined(health.getQuarantined())
+                    .addAllQuarantinedSlots(listQuarantinedSlots(health))
+                    .setQuarantineReason(health.getReason())
                     .setAcceleratorSlots(machine.acceleratorSlots())
                     .setMemoryMib(machine.memoryMib())
                     .setFreeAcceleratorSlots(free.acceleratorSlots())
@@ -142,6 +154,11 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                                 .map(this::describePeer)
                                 .toList()))
                 .build();
+    }
+
+    /** The slots of a quarantined machine are only suspects, for its trials. */
+    private static List<Integer> listQuarantinedSlots(MachineHealth health) {
+        return health.getQuarantined() ? List.of() : health.getQuarantinedSlotsList();
     }
 
     private static ResourceView toView(Resources resources) {

@@ -1,5 +1,6 @@
 package io.edgebid.core.host;
 
+import io.edgebid.core.health.Uptime;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import org.jspecify.annotations.Nullable;
@@ -7,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The newest status of an execution.
  *
- * @param baseElapsedMs the task's running time when this leader first saw the execution ready, or else first saw it
+ * @param firstElapsedMs the task's running time when this leader first saw the execution
+ * @param readyElapsedMs the same when it first saw it ready; null if it has not
  */
-record ExecutionProgress(ExecutionStatus status, boolean hasBeenReady, long baseElapsedMs) {
+record ExecutionProgress(
+        ExecutionStatus status,
+        long firstElapsedMs,
+        @Nullable Long readyElapsedMs) {
     static ExecutionProgress of(ExecutionStatus status) {
-        return new ExecutionProgress(
-                status, isReady(status), status.getCheckpoint().getElapsedMs());
+        long elapsedMs = status.getCheckpoint().getElapsedMs();
+        return new ExecutionProgress(status, elapsedMs, isReady(status) ? elapsedMs : null);
     }
 
     /** Returns null if {@code next} was overtaken. */
@@ -22,16 +27,23 @@ record ExecutionProgress(ExecutionStatus status, boolean hasBeenReady, long base
                 || next.getCheckpoint().getElapsedMs() < status.getCheckpoint().getElapsedMs()) {
             return null;
         }
-        return !hasBeenReady && isReady(next) ? of(next) : new ExecutionProgress(next, hasBeenReady, baseElapsedMs);
+        return new ExecutionProgress(next, firstElapsedMs, hasBeenReady() ? readyElapsedMs : of(next).readyElapsedMs);
+    }
+
+    boolean hasBeenReady() {
+        return readyElapsedMs != null;
     }
 
     boolean isReady() {
         return isReady(status);
     }
 
-    /** Returns the running time since it was first ready, or since its start if it has not been. */
-    long getUptimeMs() {
-        return status.getCheckpoint().getElapsedMs() - baseElapsedMs;
+    Uptime getUptime() {
+        Uptime.Kind kind =
+                isReady() ? Uptime.Kind.READY : hasBeenReady() ? Uptime.Kind.NO_LONGER_READY : Uptime.Kind.NEVER_READY;
+        return new Uptime(
+                status.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED ? Uptime.Kind.COMPLETED : kind,
+                status.getCheckpoint().getElapsedMs() - (readyElapsedMs == null ? firstElapsedMs : readyElapsedMs));
     }
 
     private static boolean isReady(ExecutionStatus status) {

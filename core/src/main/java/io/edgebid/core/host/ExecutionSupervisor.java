@@ -2,6 +2,9 @@ package io.edgebid.core.host;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.core.health.MachineSelector;
+import io.edgebid.core.health.Quarantines;
+import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
@@ -9,21 +12,22 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.FailureHistory;
+import io.edgebid.core.proto.HealthMessage;
 import io.edgebid.core.proto.LeaseGrant;
+import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
-import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.StopReason;
-import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,10 +50,17 @@ public final class ExecutionSupervisor {
     private final RestartBackoff backoff;
     private final ExecutionTable executions;
     private final StatusReporter reporter;
+    private final RestartPlanner restarts;
+    private final HealthMonitor health;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
 
-    public ExecutionSupervisor(LeaderContext context, WorkerLeases workers, SiteLeaseHolder siteLeases) {
+    public ExecutionSupervisor(
+            LeaderContext context,
+            WorkerLeases workers,
+            SiteLeaseHolder siteLeases,
+            MachineSelector selector,
+            Quarantines quarantines) {
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -58,12 +69,20 @@ public final class ExecutionSupervisor {
         this.backoff = new RestartBackoff(context);
         this.executions = new ExecutionTable(context);
         this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff);
+        this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
+        this.health = new HealthMonitor(context, executions, quarantines);
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */
     public void start() {
         for (String origin : reservations.listHostedOrigins()) {
-            reservations.listHosted(origin).forEach(this::scheduleRetry);
+            for (Reservation reservation : reservations.listHosted(origin)) {
+                scheduleRetry(reservation);
+                if (reservation.getFailureCount() > 0) {
+                    context.writeReservation(health.migrateFailures(reservation));
+                    context.endTransaction();
+                }
+            }
         }
         reservations.listHosted(context.getSiteId()).forEach(this::reportStatus);
     }
@@ -119,6 +138,18 @@ public final class ExecutionSupervisor {
         }
     }
 
+    public void handleAccusation(HealthMessage accusation) {
+        health.handleAccusation(accusation);
+    }
+
+    /** Restarts a failing task here, since no other site takes it. */
+    public void handleEvictionRefusal(String origin, Attempt attempt) {
+        Reservation reservation = reservations.findByAttempt(origin, attempt);
+        if (reservation != null) {
+            restarts.handleEvictionRefusal(reservation);
+        }
+    }
+
     public void tick() {
         workers.tick();
         recoverLapsedMachines();
@@ -145,7 +176,7 @@ public final class ExecutionSupervisor {
             return true;
         }
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
-                || !(admitElsewhere(reservation) instanceof Admission.Admitted(int machine))) {
+                || !(restarts.admitElsewhere(reservation) instanceof Admission.Admitted(int machine))) {
             return false;
         }
         if (reservation.getExecutionId() == 0) {
@@ -156,6 +187,11 @@ public final class ExecutionSupervisor {
             reportStatus(reservation);
         }
         return true;
+    }
+
+    /** Returns whether the task's execution is being stopped for a move. */
+    public boolean isStopping(Reservation reservation) {
+        return executions.isSuspending(reservation) || relocations.isHolding(reservation);
     }
 
     void suspend(Reservation reservation) {
@@ -169,7 +205,7 @@ public final class ExecutionSupervisor {
     /** Stores the reservation if it has changed, and takes the next step that its state calls for. */
     void update(Reservation.Builder builder) {
         if (builder.getState() == ReservationState.RESERVATION_STATE_CONFIRMED && builder.getExecutionId() == 0) {
-            assignExecution(builder);
+            restarts.assignExecution(builder);
         }
         Reservation reservation = builder.build();
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING
@@ -198,40 +234,11 @@ public final class ExecutionSupervisor {
         reporter.reportStatus(reservation);
     }
 
-    /** Gives a confirmed task a new execution, on another machine if need be, or returns it if its machine is dead. */
-    private void assignExecution(Reservation.Builder reservation) {
-        TaskSpec spec = reservation.getSpec();
-        if (!canStart(reservation.getMachine(), spec)
-                && admitElsewhere(reservation) instanceof Admission.Admitted(int machine)) {
-            reservation.setId(context.generateId()).setMachine(machine);
-        }
-        if (workers.isDead(reservation.getMachine())
-                || !workers.supportsModel(reservation.getMachine(), spec)
-                || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
-            reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
-        } else if (workers.isAvailable(reservation.getMachine())
-                && SiteLeases.allowsStart(context, siteLeases, reservation)
-                && !backoff.isWaiting(reservation)) {
-            reservation.setExecutionId(context.generateId()).setStartCount(reservation.getStartCount() + 1);
-        }
-    }
-
-    private Admission admitElsewhere(ReservationOrBuilder reservation) {
-        TaskSpec spec = RelocationHolds.toMachineDemand(reservation);
-        return context.getLedger()
-                .getCapacity()
-                .admit(Resources.of(spec), machine -> machine != reservation.getMachine() && canStart(machine, spec));
-    }
-
-    private boolean canStart(int machine, TaskSpec spec) {
-        return workers.isAvailable(machine) && workers.supportsModel(machine, spec);
-    }
-
     private void instructWorker(Reservation reservation) {
         long executionId = reservation.getExecutionId();
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
             workers.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
-        } else if (executions.isSuspending(reservation) || relocations.isHolding(reservation)) {
+        } else if (isStopping(reservation)) {
             workers.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
         } else if (executions.findProgress(reservation) != null) {
             return;
@@ -247,7 +254,8 @@ public final class ExecutionSupervisor {
                             .get(reservation.getMachine())
                             .acceleratorSlots())
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
-                    .setCheckpoint(reservation.getCheckpoint());
+                    .setCheckpoint(reservation.getCheckpoint())
+                    .addAllExcludedSlots(health.chooseAvoidedSlots(reservation));
             if (!context.isLocal(reservation.getOrigin())) {
                 assignment.setLease(siteLeases.getLeaseId(reservation));
             }
@@ -275,11 +283,27 @@ public final class ExecutionSupervisor {
             return;
         }
         executions.putProgress(progress);
-        if (Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())) {
-            context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()));
+        FailureHistory failures = health.recordProgress(reservation, progress);
+        boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint());
+        boolean failuresChanged = !failures.equals(reservation.getFailures());
+        boolean errorChanged =
+                hasCheckpointResult(status) && !status.getCheckpointError().equals(reservation.getCheckpointError());
+        Reservation stored = reservation;
+        if (stateChanged || failuresChanged || errorChanged) {
+            Reservation.Builder changed = reservation.toBuilder();
+            copyCheckpointError(status, changed);
+            if (stateChanged) {
+                changed.setCheckpoint(status.getCheckpoint());
+            }
+            if (failuresChanged) {
+                changed.setFailures(failures);
+            }
+            stored = context.writeReservation(changed);
             context.endTransaction();
         }
-        reporter.reportProgress(reservation, previous, status);
+        if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
+            reportStatus(stored);
+        }
     }
 
     /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
@@ -288,7 +312,16 @@ public final class ExecutionSupervisor {
         // Merging keeps the stored executor state if the status has none.
         ended.mergeCheckpoint(lastStatus.getCheckpoint());
 
-        backoff.recordEnd(ended, lastStatus);
+        if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_FAILED) {
+            ended.setFailures(health.recordFailure(reservation, lastStatus));
+            backoff.startBackoff(ended);
+        } else if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
+            health.recordCompletion(reservation, lastStatus);
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
+            recordDeparture(reservation);
+        }
+        copyCheckpointError(lastStatus, ended);
         boolean suspending = executions.isSuspending(reservation);
         executions.removeExecution(reservation);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
@@ -300,6 +333,36 @@ public final class ExecutionSupervisor {
         }
         relocations.consumeHold(reservation.getExecutionId(), ended);
         return ended;
+    }
+
+    /** In the transaction of the stop, so that no leader finds the task gone and the drain done. */
+    private void recordDeparture(Reservation reservation) {
+        Departure.Builder departure = Departure.newBuilder()
+                .setHoldId(reservation.getHoldId())
+                .setOrigin(reservation.getOrigin())
+                .setTaskId(reservation.getSpec().getId())
+                .setMachine(reservation.getMachine())
+                .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
+        ExecutionProgress progress = executions.findProgress(reservation);
+        if (progress == null || !progress.hasBeenReady()) {
+            departure.setReadyTimeoutMs(Math.max(
+                    0,
+                    Uptime.STABLE_DURATION_MS
+                            - (progress == null ? 0 : progress.getUptime().durationMs())));
+        }
+        context.write(LedgerRecord.newBuilder().setPutDeparture(departure));
+    }
+
+    private static void copyCheckpointError(ExecutionStatus status, Reservation.Builder reservation) {
+        if (hasCheckpointResult(status)) {
+            reservation.setCheckpointError(status.getCheckpointError());
+        }
+    }
+
+    /** An execution that has reported no checkpoint says nothing about an earlier one's. */
+    private static boolean hasCheckpointResult(ExecutionStatus status) {
+        return !status.getCheckpointError().isEmpty()
+                || !status.getCheckpoint().getState().isEmpty();
     }
 
     private void recoverLapsedMachines() {

@@ -4,6 +4,8 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Confirm;
+import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Suspend;
@@ -41,7 +43,11 @@ public final class Host {
         boolean startable = state == ReservationState.RESERVATION_STATE_AWARDED
                 || state == ReservationState.RESERVATION_STATE_SUSPENDED;
         if (startable && confirm.getEpoch() > reservation.getEpoch()) {
-            supervisor.update(reservation.toBuilder()
+            Reservation.Builder confirmed = reservation.toBuilder();
+            if (confirm.hasFailures()) {
+                confirmed.setFailures(confirm.getFailures());
+            }
+            supervisor.update(confirmed
                     .setState(ReservationState.RESERVATION_STATE_CONFIRMED)
                     .setSpec(reservation.getSpec().toBuilder().setParameters(confirm.getParameters()))
                     .setEpoch(confirm.getEpoch())
@@ -89,6 +95,11 @@ public final class Host {
 
     /** Frees everything hosted for an origin that an operator has declared permanently stopped. */
     public void removeSite(String origin) {
+        for (Departure departure : context.getLedger().listDepartures()) {
+            if (departure.getOrigin().equals(origin)) {
+                context.write(LedgerRecord.newBuilder().setRemoveDepartureHoldId(departure.getHoldId()));
+            }
+        }
         for (Reservation reservation : reservations.listHosted(origin)) {
             release(origin, ReservationTable.toAttempt(reservation), false);
             context.endTransaction();

@@ -29,6 +29,9 @@ final class PlacementStatuses {
         if (reservation.hasFailures()) {
             status.setFailures(reservation.getFailures());
         }
+        if (reservation.hasCheckpointError()) {
+            status.setCheckpointError(reservation.getCheckpointError());
+        }
         if (progress != null) {
             boolean ready = obstacle.isEmpty() && progress.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             if (obstacle.isEmpty()) {

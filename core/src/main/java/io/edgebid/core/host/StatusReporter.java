@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
-    /** With more running or waiting tasks, a renewal carries a random sample of their states, which keeps it within a frame. */
+    /** With more running or waiting tasks, a renewal carries a random sample of their states and failures, which keeps it within a frame. */
     private static final int STATES_PER_RENEWAL = 256;
 
     private final LeaderContext context;
@@ -50,18 +50,15 @@ final class StatusReporter {
         }
     }
 
-    /** Reports a change of the execution at once, except that another origin learns of first readiness with a renewal. */
-    void reportProgress(Reservation reservation, @Nullable ExecutionProgress previous, ExecutionStatus status) {
-        if (previous != null && previous.status().getRevision() == status.getRevision()) {
-            return;
+    /** Returns whether the origin needs the status at once. Another origin learns of first readiness with a renewal. */
+    boolean isUrgent(Reservation reservation, @Nullable ExecutionProgress previous, ExecutionStatus status) {
+        if (previous == null) {
+            return true;
         }
-        if (previous == null
-                || previous.hasBeenReady()
-                || context.isLocal(reservation.getOrigin())
-                || !previous.status().getEndpoint().equals(status.getEndpoint())
-                || !previous.status().getCheckpointError().equals(status.getCheckpointError())) {
-            reportStatus(reservation);
-        }
+        return previous.status().getRevision() != status.getRevision()
+                && (previous.hasBeenReady()
+                        || context.isLocal(reservation.getOrigin())
+                        || !previous.status().getEndpoint().equals(status.getEndpoint()));
     }
 
     /** Reports the tasks of each machine that has stopped or resumed reporting, and renews the site leases. */
@@ -112,10 +109,13 @@ final class StatusReporter {
     private PlacementStatus describeForRenewal(Reservation reservation, int taskCount) {
         PlacementStatus.Builder status = describe(reservation);
         ByteString state = reservation.getCheckpoint().getState();
-        if (!state.isEmpty()
-                && (taskCount <= STATES_PER_RENEWAL || context.getRandom().nextInt(taskCount) < STATES_PER_RENEWAL)) {
-            status.getCheckpointBuilder().setState(state);
+        if (state.isEmpty() && !status.hasFailures()) {
+            return status.build();
         }
+        if (taskCount > STATES_PER_RENEWAL && context.getRandom().nextInt(taskCount) >= STATES_PER_RENEWAL) {
+            return status.clearFailures().build();
+        }
+        status.getCheckpointBuilder().setState(state);
         return status.build();
     }
 }

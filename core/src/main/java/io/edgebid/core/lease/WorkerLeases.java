@@ -13,6 +13,7 @@ import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.StopReason;
@@ -52,6 +53,9 @@ public final class WorkerLeases {
         boolean runsProcesses;
         /** Empty if the node can run any model. */
         List<String> models = List.of();
+
+        int maxExecutionCount = Integer.MAX_VALUE;
+        int maxSlotsPerExecution = Integer.MAX_VALUE;
 
         long reportSentNanos;
         long reportReceiptNanos = Timing.NEVER;
@@ -105,6 +109,8 @@ public final class WorkerLeases {
             session.released = report.getLeaseReleased();
             session.models = report.getModelsList();
             session.runsProcesses = report.getRunsProcesses();
+            session.maxExecutionCount = toLimit(report.getMaxExecutionCount());
+            session.maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
             session.reportReceiptNanos = context.getNowNanos();
             session.unansweredSinceNanos = Timing.NEVER;
         }
@@ -174,6 +180,49 @@ public final class WorkerLeases {
     /** Returns whether the machine has a command for the model, which is assumed until it has reported. */
     public boolean supportsModel(int machine, TaskSpec spec) {
         return sessionsByMachine.get(machine).supportsModel(spec);
+    }
+
+    /** Returns whether the machine is available, and its executor accepts the task's model and size. */
+    public boolean canStart(int machine, TaskSpec spec) {
+        return isAvailable(machine) && supportsTask(machine, spec);
+    }
+
+    public boolean supportsTask(int machine, TaskSpec spec) {
+        return supportsModel(machine, spec) && spec.getAcceleratorSlots() <= getMaxSlotsPerExecution(machine);
+    }
+
+    public int getMaxSlotsPerExecution(int machine) {
+        return sessionsByMachine.get(machine).maxSlotsPerExecution;
+    }
+
+    /** Returns whether the machine's node has a reservation for each execution that it can run. */
+    public boolean isAtExecutionLimit(int machine) {
+        return countSpareExecutions(machine) <= 0;
+    }
+
+    /**
+     * Returns whether the executor has the slots and the process for a new execution of this reservation. Admission saw to
+     * that, unless the machine's declared slots or its node's limit have fallen since.
+     */
+    public boolean hasRoomToStart(ReservationOrBuilder reservation) {
+        int machine = reservation.getMachine();
+        if (countSpareExecutions(machine) >= 0
+                && context.getLedger().getCapacity().getFreeOnMachine(machine).acceleratorSlots() >= 0) {
+            return true;
+        }
+        Session session = sessionsByMachine.get(machine);
+        List<Reservation> others = context.getLedger()
+                .getReservations()
+                .streamHosted(session.machines::contains)
+                .filter(other -> other.getExecutionId() != 0 && other.getHoldId() != reservation.getHoldId())
+                .toList();
+        long usedSlotCount = others.stream()
+                .filter(other -> other.getMachine() == machine)
+                .mapToLong(other -> other.getSpec().getAcceleratorSlots())
+                .sum();
+        return others.size() < session.maxExecutionCount
+                && reservation.getSpec().getAcceleratorSlots()
+                        <= Math.max(0, context.getSite().machines().get(machine).acceleratorSlots() - usedSlotCount);
     }
 
     /** Returns false if the site has available machines and none of them has a command for the model. */
@@ -310,6 +359,20 @@ public final class WorkerLeases {
                         SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(durationNanos));
             }
         }
+    }
+
+    /** A report has 0 for no limit, and -1 for a limit of 0. */
+    private static int toLimit(int reported) {
+        return reported == 0 ? Integer.MAX_VALUE : Math.max(0, reported);
+    }
+
+    private int countSpareExecutions(int machine) {
+        Session session = sessionsByMachine.get(machine);
+        int spareCount = session.maxExecutionCount;
+        for (int sibling : session.machines) {
+            spareCount -= context.getLedger().getCapacity().getTaskCount(sibling);
+        }
+        return spareCount;
     }
 
     private boolean isPresent(Session session) {

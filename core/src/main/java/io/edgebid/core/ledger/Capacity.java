@@ -5,7 +5,6 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DrainState;
-import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -97,12 +96,41 @@ public final class Capacity {
         return reserved.taskCounts[machine] >= MAX_TASKS_PER_MACHINE;
     }
 
+    /** Counts holds too. */
+    public int getTaskCount(int machine) {
+        return reserved.taskCounts[machine];
+    }
+
+    public boolean hasHolds(int machine) {
+        return reserved.taskCounts[machine] > committed.taskCounts[machine];
+    }
+
+    public static boolean hasQuarantine(MachineHealth health) {
+        return health.getQuarantined() || health.getQuarantinedSlotsCount() > 0;
+    }
+
+    public boolean hasQuarantines() {
+        return !healthByMachine.isEmpty();
+    }
+
+    /** Returns the default instance for a machine without a quarantine. */
+    public MachineHealth getHealth(int machine) {
+        return hasQuarantines()
+                ? healthByMachine.getOrDefault(machine, MachineHealth.getDefaultInstance())
+                : MachineHealth.getDefaultInstance();
+    }
+
+    /** Lists the machines with a quarantine. */
     public List<MachineHealth> listMachineHealth() {
         return List.copyOf(healthByMachine.values());
     }
 
     void setMachineHealth(MachineHealth health) {
-        healthByMachine.put(health.getMachine(), health);
+        if (hasQuarantine(health)) {
+            healthByMachine.put(health.getMachine(), health);
+        } else {
+            healthByMachine.remove(health.getMachine());
+        }
     }
 
     void setDrainState(DrainState newState) {
@@ -130,20 +158,8 @@ public final class Capacity {
     }
 
     private boolean hasUplink(Usage usage, long uplinkMbps) {
-        return usage.sum.uplinkMbps() + uplinkMbps <= total.uplinkMbps();
-    }
-
-    public LoadReport.Builder describeFreeCapacity(IntPredicate isEligible) {
-        LoadReport.Builder report =
-                LoadReport.newBuilder().setFreeUplinkMbps(Math.max(0, getFree().uplinkMbps()));
-        for (int index = 0; index < site.machines().size(); index++) {
-            if (isEligible.test(index) && !isDraining(index) && !isAtTaskLimit(index)) {
-                Machine machine = site.machines().get(index);
-                report.addFreeSlots((int) Math.max(0, machine.acceleratorSlots() - reserved.slots[index]));
-                report.addFreeMemoryMib((int) Math.max(0, machine.memoryMib() - reserved.memoryMib[index]));
-            }
-        }
-        return report;
+        // The uplink may have been lowered below its use, which does not concern a task that adds nothing to it.
+        return uplinkMbps == 0 || usage.sum.uplinkMbps() + uplinkMbps <= total.uplinkMbps();
     }
 
     private Admission findMachine(Usage usage, Resources demand, IntPredicate isEligible) {

@@ -3,6 +3,7 @@ package io.edgebid.core.ledger;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
@@ -53,6 +54,7 @@ public final class Ledger {
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
+    private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
     private long term;
     private long minimumTerm;
     private long groupEpoch;
@@ -151,6 +153,9 @@ public final class Ledger {
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_MINIMUM_TERM -> minimumTerm = record.getPutMinimumTerm();
+            case PUT_DEPARTURE ->
+                departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
+            case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
             case CHANGE_NOT_SET ->
@@ -198,6 +203,10 @@ public final class Ledger {
                 + Stream.of(workers.keySet().stream(), rows.map(Reservation::getMachine), placed)
                         .flatMap(indexes -> indexes)
                         .reduce(0, Math::max);
+    }
+
+    public List<Departure> listDepartures() {
+        return List.copyOf(departuresByHoldId.values());
     }
 
     public @Nullable WorkerRecord findWorker(int node) {
@@ -256,6 +265,9 @@ public final class Ledger {
         untimed.accept(LedgerRecord.newBuilder().setPutDrainState(capacity.getDrainState()));
         capacity.listMachineHealth()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutMachineHealth(row)));
+        departuresByHoldId
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutDeparture(row)));
         workers.values().forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWorker(row)));
         grantedGenerations
                 .values()

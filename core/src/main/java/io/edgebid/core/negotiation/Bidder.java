@@ -161,7 +161,7 @@ public final class Bidder {
 
     /** Holds capacity and bids, or returns why it cannot. */
     private @Nullable DeclineReason tryBid(String origin, Announcement announcement) {
-        if (announcement.getRunning() && shedding.isShedding()) {
+        if (Demand.isWorking(announcement.getRunning(), announcement.getCause()) && shedding.isShedding()) {
             return DeclineReason.DECLINE_REASON_SHEDDING;
         }
         TaskSpec spec = announcement.getSpec();

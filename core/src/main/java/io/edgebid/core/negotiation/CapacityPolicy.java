@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
@@ -7,6 +8,8 @@ import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
@@ -21,8 +24,17 @@ import java.util.function.IntPredicate;
 
 /** Decides whether this site takes a task, its own or another's: the capacity rule, narrowed by the site's policy. */
 public final class CapacityPolicy {
+    /** By then any other site with room would have taken a pending task, so it may return to a machine on which it failed. */
+    private static final long LAST_RESORT_DELAY = Timing.fromMillis(5000);
+
+    private record TaskKey(String origin, String taskId) {}
+
     private final LeaderContext context;
     private final WorkerLeases workers;
+    private final MachineSelector selector;
+    /** When each pending task was first declined because it has failed here. */
+    private final Map<TaskKey, Long> declineNanosByTask = new HashMap<>();
+
     private final ClaimTable pendingClaims;
     private final Capacity capacity;
 
@@ -32,7 +44,9 @@ public final class CapacityPolicy {
     private Resources claimed = Resources.ZERO;
     private boolean overloaded;
 
-    public CapacityPolicy(LeaderContext context, WorkerLeases workers, ClaimTable pendingClaims) {
+    public CapacityPolicy(
+            LeaderContext context, WorkerLeases workers, MachineSelector selector, ClaimTable pendingClaims) {
+        this.selector = selector;
         this.pendingClaims = pendingClaims;
         this.context = context;
         this.workers = workers;
@@ -40,23 +54,42 @@ public final class CapacityPolicy {
     }
 
     public Admission admit(String origin, AnnouncementOrBuilder terms) {
+        Admission admission = applyPolicy(origin, terms);
+        if (terms.getRunning()
+                || !(admission instanceof Admission.Declined(DeclineReason reason))
+                || reason != DeclineReason.DECLINE_REASON_FAILED) {
+            return admission;
+        }
+        TaskKey key = new TaskKey(origin, terms.getSpec().getId());
+        Long declineNanos = declineNanosByTask.putIfAbsent(key, context.getNowNanos());
+        if (declineNanos == null) {
+            context.schedule(2 * LAST_RESORT_DELAY, () -> declineNanosByTask.remove(key));
+        }
+        return declineNanos != null && context.getAge(declineNanos) >= LAST_RESORT_DELAY
+                ? applyPolicy(
+                        origin,
+                        Announcement.newBuilder().setSpec(terms.getSpec()).setCause(terms.getCause()))
+                : admission;
+    }
+
+    private Admission applyPolicy(String origin, AnnouncementOrBuilder terms) {
         TaskSpec spec = terms.getSpec();
         if (!context.getSite().isInAllowedDistrict(spec)) {
             return new Admission.Declined(DeclineReason.DECLINE_REASON_DISTRICT);
         }
+        if (!workers.supportsModel(spec) || (terms.hasMachine() && lacksModel(terms.getMachine(), spec))) {
+            return new Admission.Declined(DeclineReason.DECLINE_REASON_MODEL);
+        }
         if (capacity.getDrainState().getSite() || (terms.hasMachine() && capacity.isDraining(terms.getMachine()))) {
             return new Admission.Declined(DeclineReason.DECLINE_REASON_DRAINING);
         }
-        if (!workers.supportsModel(spec)) {
-            return new Admission.Declined(DeclineReason.DECLINE_REASON_MODEL);
-        }
+
         if (isAtTaskLimit(origin)) {
             return new Admission.Declined(DeclineReason.DECLINE_REASON_TASK_LIMIT);
         }
         Resources demand = Resources.of(spec);
-        IntPredicate isEligible =
-                machine -> canRun(machine, spec) && (!terms.hasMachine() || machine == terms.getMachine());
-        Admission admission = capacity.admit(demand, isEligible);
+        IntPredicate isEligible = machine -> !terms.hasMachine() || machine == terms.getMachine();
+        Admission admission = selector.selectMachine(terms, isEligible);
         if (admission instanceof Admission.Declined) {
             return admission;
         }
@@ -68,11 +101,10 @@ public final class CapacityPolicy {
             boolean held = !background && Quotas.findExceeded(quotas, spec, false, capacity.getHeld()) == null;
             return new Admission.Declined(held ? DeclineReason.DECLINE_REASON_HELD : quota);
         }
-        ClaimTable.Reserve reserve =
-                pendingClaims.findReserve(terms, (machine, claim) -> canRun(machine, claim.getSpec()));
+        ClaimTable.Reserve reserve = pendingClaims.findReserve(terms, this::canRun);
         if (reserve != null) {
             isEligible = isEligible.and(machine -> reserve.allows(demand, machine, capacity));
-            admission = capacity.admit(demand, isEligible);
+            admission = selector.selectMachine(terms, isEligible);
             if (admission instanceof Admission.Declined) {
                 return new Admission.Declined(DeclineReason.DECLINE_REASON_CLAIMED);
             }
@@ -80,30 +112,34 @@ public final class CapacityPolicy {
         if (claimsByMachine.isEmpty()) {
             return admission;
         }
-        admission = capacity.admit(
-                demand, isEligible.and(machine -> demand.withoutUplink().fitsIn(getMachineRoom(machine))));
+        admission = selector.selectMachine(
+                terms, isEligible.and(machine -> demand.withoutUplink().fitsIn(getMachineRoom(machine))));
         return admission instanceof Admission.Admitted && demand.fitsIn(getSiteRoom(spec))
                 ? admission
                 : new Admission.Declined(DeclineReason.DECLINE_REASON_HELD);
     }
 
     /** Returns whether the machine would take the task if it had the room. */
-    public boolean canRun(int machine, TaskSpec spec) {
-        return workers.isAvailable(machine) && !capacity.isDraining(machine) && workers.supportsModel(machine, spec);
+    public boolean canRun(int machine, AnnouncementOrBuilder terms) {
+        return selector.canRun(machine, terms);
+    }
+
+    private boolean lacksModel(int machine, TaskSpec spec) {
+        return machine >= 0 && machine < context.getSite().machines().size() && !workers.supportsModel(machine, spec);
     }
 
     /** Returns whether a number of tasks, and not a resource, rules out another task of this site on the machine. */
     public boolean isAtTaskLimit(int machine) {
-        return capacity.isAtTaskLimit(machine) || isAtTaskLimit(context.getSiteId());
+        return selector.isAtTaskLimit(machine) || isAtTaskLimit(context.getSiteId());
     }
 
     private boolean isAtTaskLimit(String origin) {
         return context.getLedger().getReservations().isFull(origin, !context.isLocal(origin));
     }
 
-    /** Returns the machine's slots and memory that are neither reserved nor claimed. */
+    /** Returns the machine's slots and memory that are neither reserved, claimed nor quarantined. */
     public Resources getMachineRoom(int machine) {
-        return capacity.getFreeOnMachine(machine).minus(claimsByMachine.getOrDefault(machine, Resources.ZERO));
+        return selector.getHealthyRoom(machine).minus(claimsByMachine.getOrDefault(machine, Resources.ZERO));
     }
 
     /** Returns the room of the whole site that a submission with this priority may use. */
@@ -159,7 +195,8 @@ public final class CapacityPolicy {
     }
 
     LoadReport.Builder describeRoom() {
-        return capacity.describeFreeCapacity(workers::isAvailable).addAllQuotas(listQuotas(true));
+        LoadReport.Builder report = selector.describeRoom().addAllQuotas(listQuotas(true));
+        return isAtTaskLimit(context.getSiteId()) ? report.clearFreeSlots().clearFreeMemoryMib() : report;
     }
 
     private List<Quota> listQuotas(boolean foreign) {

@@ -66,6 +66,11 @@ public record Demand(
                 || cause == MoveCause.MOVE_CAUSE_UNSPECIFIED;
     }
 
+    /** Returns whether the task works where it is, so that moving it to a site that sheds would gain nothing. */
+    static boolean isWorking(boolean placed, MoveCause cause) {
+        return placed && cause != MoveCause.MOVE_CAUSE_FAILURE;
+    }
+
     public boolean allowsSite(Site site) {
         return site.isInAllowedDistrict(spec) && (targetSite == null || targetSite.equals(site.id()));
     }

@@ -42,7 +42,7 @@ final class Negotiation {
     }
 
     boolean isRunning() {
-        return demand.sourceSite() != null;
+        return Demand.isWorking(demand.sourceSite() != null, demand.cause());
     }
 
     boolean isSource(Peer peer) {

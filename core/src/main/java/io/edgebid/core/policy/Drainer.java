@@ -1,11 +1,13 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.proto.BlockedTaskView;
+import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.DrainView;
@@ -15,28 +17,52 @@ import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Empties the machines, or the site, that an operator has marked. A task that fits nowhere else keeps running. */
+/**
+ * Empties the machines, or the site, that an operator has marked, with only a few tasks down at a time. A task that fits
+ * nowhere else keeps running.
+ */
 public final class Drainer {
     private static final int MAX_LISTED_TASK_COUNT = 1000;
+    /** A large drain takes about this many times as long as its tasks load. */
+    private static final int MAX_WAVE_COUNT = 10;
 
     private final LeaderContext context;
     private final Evictions evictions;
     private final ExecutionSupervisor supervisor;
+    private final Departures departures;
+    private final Quarantines quarantines;
     private final Capacity capacity;
     private final ReservationTable reservations;
     private final ScanBudget scanBudget = new ScanBudget();
+    /** The most tasks that this drain has had to move, so that it does not slow down as they leave. */
+    private int peakTaskCount;
 
-    public Drainer(LeaderContext context, Evictions evictions, ExecutionSupervisor supervisor) {
+    public Drainer(
+            LeaderContext context,
+            Evictions evictions,
+            ExecutionSupervisor supervisor,
+            Departures departures,
+            Quarantines quarantines) {
+        this.departures = departures;
+        this.quarantines = quarantines;
         this.context = context;
         this.evictions = evictions;
         this.supervisor = supervisor;
         this.capacity = context.getLedger().getCapacity();
         this.reservations = context.getLedger().getReservations();
+    }
+
+    /** Returns how many of a drain's tasks may be down at once: 1 of 3, 2 of 8, 10 of 100 and 300 of 3,000. */
+    static int computeConcurrency(int taskCount) {
+        return Math.max((int) Math.sqrt(taskCount), taskCount / MAX_WAVE_COUNT);
     }
 
     /** Starts or ends the drain if the request says so, and returns its progress. */
@@ -48,6 +74,9 @@ public final class Drainer {
                 ? capacity.isDraining(request.getMachine())
                 : capacity.getDrainState().getSite();
         IntPredicate isIncluded = machine -> !request.hasMachine() || machine == request.getMachine();
+        if (request.hasDraining() && !request.getDraining()) {
+            quarantines.clear(isIncluded);
+        }
         List<Reservation> remaining = listCommitted(isIncluded);
         long holdCount = reservations.listHolds().stream()
                 .filter(hold -> isIncluded.test(hold.getMachine()))
@@ -64,7 +93,23 @@ public final class Drainer {
                         .build());
             }
         }
+        Set<Long> remainingHoldIds =
+                remaining.stream().map(Reservation::getHoldId).collect(Collectors.toSet());
+        List<Departure> loading = context.getLedger().listDepartures().stream()
+                .filter(departure -> isIncluded.test(departure.getMachine())
+                        && capacity.isDraining(departure.getMachine())
+                        && !remainingHoldIds.contains(departure.getHoldId()))
+                .toList();
+        loading.stream()
+                .filter(departures::isOverdue)
+                .forEach(departure -> blocked.add(BlockedTaskView.newBuilder()
+                        .setOrigin(departure.getOrigin())
+                        .setTaskId(departure.getTaskId())
+                        .setMachine(departure.getMachine())
+                        .setReason(RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED)
+                        .build()));
         return DrainView.newBuilder()
+                .setLoadingTaskCount(loading.size())
                 .setDraining(draining)
                 .setRemainingTaskCount(remaining.size() + (int) holdCount)
                 .setBlockedTaskCount(blocked.size())
@@ -74,20 +119,56 @@ public final class Drainer {
 
     /** Moves each task to another machine of the site, or else asks its origin, and runs {@code afterEach} after each. */
     public void tick(Runnable afterEach) {
-        if (capacity.getDrainState().equals(DrainState.getDefaultInstance())
-                || !scanBudget.tryScanReservations(context)) {
+        departures.tick();
+        afterEach.run();
+        if (capacity.getDrainState().equals(DrainState.getDefaultInstance())) {
+            peakTaskCount = 0;
+            return;
+        }
+        if (!scanBudget.tryScanReservations(context)) {
             return;
         }
         List<Reservation> remaining = new ArrayList<>(listCommitted(capacity::isDraining));
-        remaining.sort(Comparator.comparing(Reservation::getSpec, Demand.URGENCY_ORDER));
+        Set<Long> downHoldIds = listDownHoldIds(remaining);
+        peakTaskCount = remaining.isEmpty() ? 0 : Math.max(peakTaskCount, remaining.size());
+        // Blocked tasks last, or their retries could take every turn.
+        remaining.sort(Comparator.comparing((Reservation reservation) ->
+                        evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_DRAIN) != null)
+                .thenComparing(Reservation::getSpec, Demand.URGENCY_ORDER));
         for (Reservation reservation : remaining) {
-            if (evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_DRAIN)) {
-                if (!supervisor.relocate(reservation) && evictions.canStartBackground()) {
-                    evictions.evict(reservation, MoveCause.MOVE_CAUSE_DRAIN);
+            boolean down = reservation.getExecutionId() == 0 || downHoldIds.contains(reservation.getHoldId());
+            if ((down || downHoldIds.size() < computeConcurrency(peakTaskCount))
+                    && evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_DRAIN)) {
+                if (startMove(reservation) && !down) {
+                    downHoldIds.add(reservation.getHoldId());
                 }
                 afterEach.run();
             }
         }
+    }
+
+    private boolean startMove(Reservation reservation) {
+        if (supervisor.relocate(reservation)) {
+            return true;
+        }
+        boolean evictable = evictions.canStartBackground();
+        if (evictable) {
+            evictions.evict(reservation, MoveCause.MOVE_CAUSE_DRAIN);
+        }
+        return evictable;
+    }
+
+    /** Lists the tasks that the drain has stopped, or may be about to stop, and that do not work again yet. */
+    private Set<Long> listDownHoldIds(List<Reservation> remaining) {
+        return Stream.concat(
+                        context.getLedger().listDepartures().stream()
+                                .filter(departure -> !departures.isOverdue(departure))
+                                .map(Departure::getHoldId),
+                        remaining.stream()
+                                .filter(reservation ->
+                                        evictions.isOpen(reservation) || supervisor.isStopping(reservation))
+                                .map(Reservation::getHoldId))
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private DrainState.Builder applyRequest(DrainRequest request) {

@@ -95,7 +95,7 @@ public final class Evictions {
     boolean isEvictable(Reservation reservation, MoveCause cause) {
         Failure failure = failures.get(new FailureKey(reservation.getHoldId(), cause));
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
-                || openByHoldId.containsKey(reservation.getHoldId())
+                || isOpen(reservation)
                 || (failure != null && context.getAge(failure.timeNanos()) < failure.retryDelayNanos())) {
             return false;
         }
@@ -105,6 +105,10 @@ public final class Evictions {
         TaskRecord task =
                 context.getLedger().getTasks().findById(reservation.getSpec().getId());
         return task != null && planner.findObstacle(task, cause) == null;
+    }
+
+    boolean isOpen(Reservation reservation) {
+        return openByHoldId.containsKey(reservation.getHoldId());
     }
 
     boolean canStartBackground() {

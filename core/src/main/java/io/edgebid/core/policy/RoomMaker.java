@@ -7,6 +7,7 @@ import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.Move;
 import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
@@ -139,9 +140,10 @@ public final class RoomMaker {
         Resources demand = Resources.of(waiter.spec);
         Resources siteDeficit =
                 demand.getShortfall(capacity.getSiteRoom(waiter.spec).plus(leaving.total()));
+        Announcement.Builder terms = waiter.move.getDemand().createAnnouncement();
         Map<Integer, Resources> deficitsByMachine = new LinkedHashMap<>();
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
-            if (!capacity.canRun(machine, waiter.spec) || capacity.isAtTaskLimit(machine)) {
+            if (!capacity.canRun(machine, terms) || capacity.isAtTaskLimit(machine)) {
                 continue;
             }
             Resources room = capacity.getMachineRoom(machine).plus(leaving.getOnMachine(machine));

@@ -5,6 +5,7 @@ import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Drain;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -87,6 +88,11 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
                 run.getRecord().history().stream()
                         .filter(isEarlier)
                         .anyMatch(line -> line.event() instanceof Drain drain && hosts.contains(drain.site()));
+            // The record shows a failure as a shutdown.
+            case FAILURE ->
+                task.executions().stream()
+                        .anyMatch(execution -> execution.stopReason() == Reason.SHUTDOWN
+                                && execution.startUs() <= move.source().startUs());
             case SUBMISSION -> false;
             case OFFLOAD, MAKE_ROOM, LATENCY, RECOVERY -> true;
             case null -> true;

@@ -39,6 +39,19 @@ public enum Rule {
         this.promise = promise;
     }
 
+    /** Returns whether no fault excuses a violation, so that the rule can be checked without a history. */
+    public boolean isSafety() {
+        return switch (this) {
+            case OVERCOMMIT,
+                    INVALID_LEDGER_CHANGE,
+                    EXECUTION_WITHOUT_COMMITMENT,
+                    OVERLAPPING_EXECUTIONS,
+                    FENCING_TOKEN_ORDER,
+                    LEDGER_DIVERGENCE -> true;
+            default -> false;
+        };
+    }
+
     Violation createViolation(long timeUs, String site, @Nullable String task, String message) {
         return new Violation(promise, this, timeUs, site, task, message);
     }

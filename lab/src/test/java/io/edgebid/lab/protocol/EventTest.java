@@ -225,11 +225,13 @@ class EventTest extends AbstractProtocolTest {
                         EVENT_KIND_PLACED,
                         EVENT_KIND_STARTED,
                         EVENT_KIND_READY,
+                        // Its machine is silent, and then its execution is over.
+                        EVENT_KIND_NOT_READY,
                         EVENT_KIND_NOT_READY,
                         EVENT_KIND_PENDING,
                         EVENT_KIND_REFUSED,
                         EVENT_KIND_CANCELLED);
-        assertThat(listHistoryDetails().get(5).getMove().getCause()).isEqualTo(MoveCause.MOVE_CAUSE_RECOVERY);
+        assertThat(listHistoryDetails().get(6).getMove().getCause()).isEqualTo(MoveCause.MOVE_CAUSE_RECOVERY);
     }
 
     @Test

@@ -18,7 +18,6 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Execution;
-import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CityLink;
@@ -39,15 +38,6 @@ import java.util.function.UnaryOperator;
 
 /** A small simulated city for protocol tests. Every method that returns an answer advances time until it arrives. */
 public final class CityFixture {
-    /** The rules that no fault excuses. */
-    private static final List<Rule> SAFETY_RULES = List.of(
-            Rule.OVERCOMMIT,
-            Rule.INVALID_LEDGER_CHANGE,
-            Rule.EXECUTION_WITHOUT_COMMITMENT,
-            Rule.OVERLAPPING_EXECUTIONS,
-            Rule.FENCING_TOKEN_ORDER,
-            Rule.LEDGER_DIVERGENCE);
-
     private final SimulatedCity city;
     private final List<FrameCapture> captures = new ArrayList<>();
     private int requestCount;
@@ -220,7 +210,7 @@ public final class CityFixture {
     /** Fails if the run so far has overcommitted, run a task twice or without capacity, or lost a ledger change. */
     public void assertSafety() {
         assertThat(Checker.findViolations(city.createRecord(List.of())))
-                .filteredOn(violation -> SAFETY_RULES.contains(violation.rule()))
+                .filteredOn(violation -> violation.rule().isSafety())
                 .isEmpty();
     }
 

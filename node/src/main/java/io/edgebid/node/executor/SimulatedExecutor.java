@@ -39,15 +39,14 @@ public final class SimulatedExecutor implements TaskExecutor {
 
     @Override
     public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded) {
-        return new SimulatedExecution(assignment, allocateSlots(assignment), nowNanos);
-    }
-
-    private List<Integer> allocateSlots(Assignment assignment) {
+        // A simulation needs no device, so a task with too many slots to list runs without indexes.
+        if (assignment.getSpec().getAcceleratorSlots() > SlotAllocator.MAX_SLOTS_PER_EXECUTION) {
+            return new SimulatedExecution(assignment, List.of(), nowNanos);
+        }
         try {
-            return slotAllocator.allocate(assignment);
-        } catch (StartException _) {
-            // A simulation needs no device, so it runs without indexes.
-            return List.of();
+            return new SimulatedExecution(assignment, slotAllocator.allocate(assignment), nowNanos);
+        } catch (StartException e) {
+            return e.toExecution();
         }
     }
 

@@ -33,7 +33,8 @@ public record LedgerLine(
         RETURN,
         DRAIN,
         LATENCY,
-        RECOVERY;
+        RECOVERY,
+        FAILURE;
 
         static Cause of(MoveCause cause) {
             return valueOf(cause.name().substring("MOVE_CAUSE_".length()));

@@ -6,7 +6,8 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
-import io.edgebid.core.proto.ListTasks;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.DrainView;
 import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskState;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,19 +38,17 @@ final class ConvergenceCheck {
     private static final int MAX_READING_COUNT = 6;
 
     private static final long READING_INTERVAL_NANOS = Timing.fromMillis(430);
-    private static final ClientRequest LIST_TASKS = ClientRequest.newBuilder()
-            .setListTasks(ListTasks.getDefaultInstance())
-            .build();
-    private static final ClientRequest GET_SITE =
-            ClientRequest.newBuilder().setGetSite(true).build();
 
     private final SimulatedCity city;
+    private final SiteReader reader;
+    private final Map<String, List<TaskView>> tasksByOrigin = new HashMap<>();
     private final List<String> failures = new ArrayList<>();
     private final Map<String, TaskView> viewsByTaskId = new HashMap<>();
     private final Map<String, Resources> expectedUsageBySite = new HashMap<>();
 
     private ConvergenceCheck(SimulatedCity city) {
         this.city = city;
+        this.reader = new SiteReader(city);
     }
 
     static List<String> findFailures(SimulatedCity city, List<HistoryLine> history) {
@@ -65,7 +66,12 @@ final class ConvergenceCheck {
     }
 
     private void readTasks(String origin) {
-        for (TaskView view : city.callSite(origin, LIST_TASKS).getTasks().getTasksList()) {
+        List<TaskView> tasks = reader.listTasks(origin);
+        tasksByOrigin.put(origin, tasks);
+        for (TaskView view : tasks) {
+            if (!isSteady(view, origin)) {
+                failures.add("task_status: origin %s still reports {%s}".formatted(origin, formatMessage(view)));
+            }
             viewsByTaskId.put(view.getSpec().getId(), view);
             if (view.getState() == TaskState.TASK_STATE_RUNNING) {
                 expectedUsageBySite.merge(view.getSite(), Resources.of(view.getSpec()), Resources::plus);
@@ -76,8 +82,59 @@ final class ConvergenceCheck {
         }
     }
 
+    /** The checker has seen to it that no site has room for a move that is still delayed. */
+    private static boolean isSteady(TaskView task, String origin) {
+        boolean running = task.getState() == TaskState.TASK_STATE_RUNNING;
+        boolean mayBeDelayed = switch (task.getDelayedMove()) {
+            case MOVE_CAUSE_OFFLOAD -> running;
+            case MOVE_CAUSE_RECALL -> running && !task.getSite().equals(origin);
+            default -> false;
+        };
+        return task.getReady() == running
+                && (!running || task.getNotReadyReason().isEmpty())
+                && task.getUnreachableSinceUnixMillis() == 0
+                && (!task.hasDelayedMove() || mayBeDelayed || task.getState() == TaskState.TASK_STATE_PENDING);
+    }
+
+    private void checkCounts(String site, SiteView view) {
+        List<TaskView> live = tasksByOrigin.getOrDefault(site, List.of()).stream()
+                .filter(task -> task.getState() == TaskState.TASK_STATE_RUNNING
+                        || task.getState() == TaskState.TASK_STATE_PENDING)
+                .toList();
+        List<Integer> listed = Stream.<Predicate<TaskView>>of(
+                        task -> task.getState() == TaskState.TASK_STATE_PENDING,
+                        task -> task.getFailureCount() > 0 && !task.getReady(),
+                        task -> task.getUnreachableSinceUnixMillis() != 0,
+                        TaskView::hasDelayedMove)
+                .map(condition -> (int) live.stream().filter(condition).count())
+                .toList();
+        if (!listed.equals(List.of(
+                view.getPendingTaskCount(),
+                view.getFailingTaskCount(),
+                view.getUnreachableTaskCount(),
+                view.getDelayedMoveCount()))) {
+            failures.add(
+                    "task_counts: site %s reports {%s}, but lists %s pending, failing, unreachable and delayed tasks"
+                            .formatted(site, formatMessage(view), listed));
+        }
+    }
+
+    /** A drain may still wait only for a task that is pending. */
+    private void checkDrain(String site) {
+        DrainView drain = reader.callSite(site, ClientRequest.newBuilder().setDrain(DrainRequest.getDefaultInstance()))
+                .getDrain();
+        if (drain.getLoadingTaskCount()
+                > viewsByTaskId.values().stream()
+                        .filter(task -> task.getState() == TaskState.TASK_STATE_PENDING)
+                        .count()) {
+            failures.add("drain_view: site %s reports {%s}".formatted(site, formatMessage(drain)));
+        }
+    }
+
     private void checkSite(String site) {
-        SiteView view = city.callSite(site, GET_SITE).getSite();
+        SiteView view = reader.getSite(site);
+        checkCounts(site, view);
+        checkDrain(site);
         List<SimulatedNode> nodes = city.listNodes(site);
         List<Integer> voters = nodes.stream()
                 .filter(node -> node.getStatus().voter())
@@ -126,7 +183,7 @@ final class ConvergenceCheck {
         if (view == null) {
             return !hasOutcome(task, RequestOutcome.PLACED);
         }
-        boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED);
+        boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED) || hasOutcome(task, RequestOutcome.CANCELLING);
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
         return switch (view.getState()) {
             case TASK_STATE_COMPLETED ->

@@ -63,6 +63,12 @@ public final class Coverage implements SimulationListener {
         DUPLICATE_OF_OPEN_REQUEST,
         UNKNOWN_OUTCOME_RESOLVED_BY_RETRY,
         CAPACITY_REDECLARED,
+        MACHINE_QUARANTINE,
+        SLOT_QUARANTINE,
+        TRIAL_AFTER_REPAIR,
+        ACCUSATION_OF_ANOTHER_SITE,
+        WIDESPREAD_FAILURE,
+        DRAIN_AWAITING_ANOTHER_ORIGIN,
         EVICTION_OF_HOSTED_TASK,
         EVICTION_REFUSED_BY_COOLDOWN,
         BACKGROUND_MOVE_ACROSS_FAILOVER
@@ -73,7 +79,8 @@ public final class Coverage implements SimulationListener {
             DeclineReason.DECLINE_REASON_WATERMARK,
             DeclineReason.DECLINE_REASON_RESERVED,
             DeclineReason.DECLINE_REASON_HOSTING_LIMIT,
-            DeclineReason.DECLINE_REASON_DRAINING);
+            DeclineReason.DECLINE_REASON_DRAINING,
+            DeclineReason.DECLINE_REASON_FAILED);
 
     private final Set<Situation> situations = EnumSet.noneOf(Situation.class);
     private final Set<String> otherNames = new HashSet<>();
@@ -233,6 +240,9 @@ public final class Coverage implements SimulationListener {
                 message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED,
                 Situation.TASK_RETURNED_TO_ORIGIN);
         recordDecline(message.getDecline().getReason());
+        recordIf(message.hasHealth(), Situation.ACCUSATION_OF_ANOTHER_SITE);
+        recordIf(message.getStatus().getFailures().getWidespread(), Situation.WIDESPREAD_FAILURE);
+        recordIf(message.hasDrain(), Situation.DRAIN_AWAITING_ANOTHER_ORIGIN);
         recordIf(message.hasEviction(), Situation.EVICTION_OF_HOSTED_TASK);
         recordIf(
                 message.getEvictionRefusal().getReason() == RefusalReason.REFUSAL_REASON_COOLDOWN,

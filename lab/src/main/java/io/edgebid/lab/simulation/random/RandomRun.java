@@ -44,6 +44,8 @@ public record RandomRun(
         @Nullable RunRecord record) {
     /** About 1,000 times the mean duration of a seed. */
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    /** A {@link HealthPhase} takes several times as long as the rest of a run. */
+    private static final int HEALTH_PHASE_PERIOD = 7;
 
     /** Periodic snapshots, both kinds close together, and hardly any. */
     private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
@@ -108,6 +110,11 @@ public record RandomRun(
                 Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             }
             failures.addAll(ConvergenceCheck.findFailures(city, history));
+            if (failures.isEmpty() && seed % HEALTH_PHASE_PERIOD == 0) {
+                FaultSchedule laterFaults =
+                        new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
+                failures.addAll(new HealthPhase(city, random.split(), coverage).findFailures(laterFaults, history));
+            }
             return new RandomRun(seed, failures, coverage.listReachedNames(), record);
         } catch (RuntimeException e) {
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + formatStackTrace(e));

@@ -1,0 +1,2 @@
+/** Where tasks fail, and which machines and slots are to blame. */
+package io.edgebid.core.health;

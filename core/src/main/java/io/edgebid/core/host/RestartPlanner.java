@@ -1,0 +1,126 @@
+package io.edgebid.core.host;
+
+import io.edgebid.core.health.FailureHistories;
+import io.edgebid.core.health.MachineSelector;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseHolder;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.Eviction;
+import io.edgebid.core.proto.FailureHistory;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.SiteMessage;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Decides where and when a confirmed task without an execution gets its next one. */
+final class RestartPlanner {
+    /** By then the origin has refused, or has suspended the task. */
+    private static final long EVICTION_TIMEOUT = Timing.fromMillis(2000);
+
+    private final LeaderContext context;
+    private final WorkerLeases workers;
+    private final SiteLeaseHolder siteLeases;
+    private final MachineSelector selector;
+    private final RestartBackoff backoff;
+    /** The tasks whose origin was asked to move them since their last failure. */
+    private final Set<Long> evictedHoldIds = new HashSet<>();
+
+    RestartPlanner(
+            LeaderContext context,
+            WorkerLeases workers,
+            SiteLeaseHolder siteLeases,
+            MachineSelector selector,
+            RestartBackoff backoff) {
+        this.context = context;
+        this.workers = workers;
+        this.siteLeases = siteLeases;
+        this.selector = selector;
+        this.backoff = backoff;
+    }
+
+    /** Gives the task an execution, on another machine if need be, or returns it if it cannot run here. It may also have to wait. */
+    void assignExecution(Reservation.Builder reservation) {
+        boolean fits = workers.supportsTask(reservation.getMachine(), reservation.getSpec())
+                && workers.hasRoomToStart(reservation);
+        if (!fits || !workers.isAvailable(reservation.getMachine())) {
+            fits |= changeMachine(reservation);
+        } else if (!backoff.isWaiting(reservation) && shouldLeave(reservation)) {
+            // The move follows the backoff, so moving never makes a task restart sooner.
+            leaveMachine(reservation);
+        }
+        if (!fits
+                || workers.isDead(reservation.getMachine())
+                || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
+            reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
+        } else if (workers.isAvailable(reservation.getMachine())
+                && SiteLeases.allowsStart(context, siteLeases, reservation)
+                && !backoff.isWaiting(reservation)) {
+            evictedHoldIds.remove(reservation.getHoldId());
+            reservation.setExecutionId(context.generateId()).setStartCount(reservation.getStartCount() + 1);
+        }
+    }
+
+    void handleEvictionRefusal(Reservation reservation) {
+        if (evictedHoldIds.contains(reservation.getHoldId())) {
+            backoff.endDelay(reservation);
+        }
+    }
+
+    /** Finds room on another machine of this site. */
+    Admission admitElsewhere(ReservationOrBuilder reservation) {
+        return selector.selectMachine(
+                Announcement.newBuilder()
+                        .setSpec(RelocationHolds.toMachineDemand(reservation))
+                        .setRunning(reservation.getExecutionId() != 0)
+                        .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
+                        .setFailures(reservation.getFailures()),
+                machine -> machine != reservation.getMachine());
+    }
+
+    private boolean shouldLeave(ReservationOrBuilder reservation) {
+        FailureHistory history = reservation.getFailures();
+        return history.getFencingToken() == FencingToken.of(reservation.getEpoch(), reservation.getStartCount())
+                && history.getMachine() == reservation.getMachine()
+                && (context.getLedger()
+                                .getCapacity()
+                                .getHealth(reservation.getMachine())
+                                .getQuarantined()
+                        || FailureHistories.shouldLeave(history, context.getSiteId(), reservation.getMachine()));
+    }
+
+    /** Tries this site's machines and the other sites, in the order that the history suggests. */
+    private void leaveMachine(Reservation.Builder reservation) {
+        long holdId = reservation.getHoldId();
+        boolean evicted = evictedHoldIds.contains(holdId);
+        boolean prefersThisSite =
+                evicted || !FailureHistories.suspectsSite(reservation.getFailures(), context.getSiteId());
+        if ((prefersThisSite && changeMachine(reservation)) || evicted) {
+            return;
+        }
+        evictedHoldIds.add(holdId);
+        context.schedule(2 * EVICTION_TIMEOUT, () -> evictedHoldIds.remove(holdId));
+        backoff.delayRestart(reservation, EVICTION_TIMEOUT);
+        context.send(
+                reservation.getOrigin(),
+                SiteMessage.newBuilder()
+                        .setEviction(Eviction.newBuilder()
+                                .setAttempt(ReservationTable.toAttempt(reservation.build()))
+                                .setCause(MoveCause.MOVE_CAUSE_FAILURE)));
+    }
+
+    private boolean changeMachine(Reservation.Builder reservation) {
+        if (admitElsewhere(reservation) instanceof Admission.Admitted(int machine)) {
+            reservation.setId(context.generateId()).setMachine(machine);
+            return true;
+        }
+        return false;
+    }
+}

@@ -1,0 +1,110 @@
+package io.edgebid.core.policy;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.ledger.TaskCounts;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.DrainMessage;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Follows the tasks that a drain has stopped until they work again, which only their origins know. */
+public final class Departures {
+    private static final long POLL_INTERVAL = Timing.fromMillis(250);
+    /** Longer than any model loads. Such a task is listed as blocked, and no longer holds the others back. */
+    private static final long OVERDUE_AGE = Timing.fromMillis(600_000);
+
+    private final LeaderContext context;
+    private final Ledger ledger;
+    /** When this leader first saw each departure. */
+    private final Map<Long, Long> startNanosByHoldId = new HashMap<>();
+
+    private long pollNanos = Timing.NEVER;
+
+    public Departures(LeaderContext context) {
+        this.context = context;
+        this.ledger = context.getLedger();
+    }
+
+    public void handleMessage(String sender, DrainMessage message) {
+        if (message.getArrivedHoldIdsCount() > 0) {
+            Set<Long> arrivedHoldIds = new HashSet<>(message.getArrivedHoldIdsList());
+            removeDepartures(departure ->
+                    departure.getOrigin().equals(sender) && arrivedHoldIds.contains(departure.getHoldId()));
+        }
+        List<Long> arrived = message.getDeparturesList().stream()
+                .filter(this::hasArrived)
+                .map(Departure::getHoldId)
+                .toList();
+        if (!arrived.isEmpty()) {
+            // A deposed leader would not know the tasks of its successor.
+            context.requireLeadership();
+            context.send(
+                    sender,
+                    SiteMessage.newBuilder().setDrain(DrainMessage.newBuilder().addAllArrivedHoldIds(arrived)));
+        }
+    }
+
+    /** Asks each origin about its tasks, and forgets those whose drain has ended. */
+    void tick() {
+        if (context.getAge(pollNanos) < POLL_INTERVAL) {
+            return;
+        }
+        pollNanos = context.getNowNanos();
+        removeDepartures(departure -> !ledger.getCapacity().isDraining(departure.getMachine())
+                || !context.getDirectory().containsSite(departure.getOrigin()));
+        Map<String, DrainMessage.Builder> queriesByOrigin = new LinkedHashMap<>();
+        for (Departure departure : ledger.listDepartures()) {
+            Departure.Builder query = queriesByOrigin
+                    .computeIfAbsent(departure.getOrigin(), _ -> DrainMessage.newBuilder())
+                    .addDeparturesBuilder()
+                    .mergeFrom(departure);
+            long ageMs = (long) Timing.toMillis(getAge(departure));
+            if (departure.hasReadyTimeoutMs()) {
+                query.setReadyTimeoutMs(Math.max(0, departure.getReadyTimeoutMs() - ageMs));
+            }
+        }
+        queriesByOrigin.forEach(
+                (origin, query) -> context.send(origin, SiteMessage.newBuilder().setDrain(query)));
+    }
+
+    boolean isOverdue(Departure departure) {
+        return getAge(departure) > OVERDUE_AGE;
+    }
+
+    private long getAge(Departure departure) {
+        return context.getAge(startNanosByHoldId.computeIfAbsent(departure.getHoldId(), _ -> context.getNowNanos()));
+    }
+
+    private boolean hasArrived(Departure departure) {
+        TaskRecord task = ledger.getTasks().findById(departure.getTaskId());
+        if (task == null || TaskTable.hasEnded(task)) {
+            return true;
+        }
+        boolean runningSuffices = departure.hasReadyTimeoutMs() && departure.getReadyTimeoutMs() == 0;
+        return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING
+                && task.getPlacement().getFencingToken() > departure.getFencingToken()
+                && (task.getPlacement().getReady() || runningSuffices);
+    }
+
+    private void removeDepartures(Predicate<Departure> isOver) {
+        for (Departure departure : ledger.listDepartures()) {
+            if (isOver.test(departure)) {
+                startNanosByHoldId.remove(departure.getHoldId());
+                context.write(LedgerRecord.newBuilder().setRemoveDepartureHoldId(departure.getHoldId()));
+                context.endTransaction();
+            }
+        }
+    }
+}

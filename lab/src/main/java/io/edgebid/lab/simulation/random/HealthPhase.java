@@ -1,0 +1,213 @@
+package io.edgebid.lab.simulation.random;
+
+import static io.edgebid.lab.simulation.MessageTrace.formatMessage;
+import static io.edgebid.lab.simulation.random.Draws.drawElement;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.MachineView;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Violation;
+import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.simulation.SimulatedCity;
+import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Continues a run that has passed, with {@link Defects}, new tasks and more faults. It comes last because the record does
+ * not show why an execution ended, so most of the checker's rules could not tell a defect from a lost task.
+ */
+final class HealthPhase {
+    private static final long FAULT_DURATION_NANOS = Timing.fromMillis(10_000);
+    private static final long POLL_INTERVAL_NANOS = Timing.fromMillis(5000);
+    /** The longest backoff is 32 s, and a task may have to forget several locations or a machine wait for several trials. */
+    private static final long TIMEOUT_NANOS = Timing.fromMillis(1_200_000);
+    /** Long enough for a task that works to prove it, and for the verdict to reach its earlier hosts. */
+    private static final long VERDICT_NANOS = Timing.fromMillis(15_000);
+
+    private final SimulatedCity city;
+    private final SiteReader reader;
+    private final RandomGenerator random;
+    private final Coverage coverage;
+    private final Defects defects;
+    private int taskCount;
+
+    HealthPhase(SimulatedCity city, RandomGenerator random, Coverage coverage) {
+        this.city = city;
+        this.reader = new SiteReader(city);
+        this.random = random;
+        this.coverage = coverage;
+        this.defects = Defects.drawDefects(random, city.getDirectory());
+    }
+
+    /** Returns the failures of the first step that has any. */
+    List<String> findFailures(FaultSchedule faults, List<HistoryLine> history) {
+        city.reportEvent(defects::toString);
+        defects.inject(city);
+        faults.start(FAULT_DURATION_NANOS);
+        for (int remainingCount = random.nextInt(2, 12); remainingCount > 0; remainingCount--) {
+            String origin = drawElement(random, reader.listSiteIds());
+            SubmitTask.Builder submission = createSubmission(drawElement(random, List.of(1, 1, 2)), 3_600_000);
+            city.getEvents().schedule(random.nextLong(FAULT_DURATION_NANOS), () -> sendSubmission(origin, submission));
+        }
+        city.getEvents().advanceTime(FAULT_DURATION_NANOS + VERDICT_NANOS);
+        return Stream.<Supplier<List<String>>>of(
+                        () -> waitUntilEmpty(this::listStuckTasks),
+                        this::listWrongQuarantines,
+                        () -> {
+                            city.listNodes()
+                                    .forEach(node -> node.getProcessModel().setFaults((_, _) -> Fault.NONE));
+                            return waitUntilEmpty(() -> ConvergenceCheck.findFailures(city, history));
+                        },
+                        () -> {
+                            cancelAllTasks();
+                            return waitUntilEmpty(this::offerTrials);
+                        },
+                        () -> Checker.findViolations(city.createRecord(history)).stream()
+                                .filter(violation -> violation.rule().isSafety())
+                                .map(Violation::toString)
+                                .toList())
+                .map(Supplier::get)
+                .filter(failures -> !failures.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private List<String> waitUntilEmpty(Supplier<List<String>> findFailures) {
+        long deadlineNanos = city.getEvents().getNowNanos() + TIMEOUT_NANOS;
+        List<String> failures = findFailures.get();
+        while (!failures.isEmpty() && city.getEvents().getNowNanos() < deadlineNanos) {
+            city.getEvents().advanceTime(POLL_INTERVAL_NANOS);
+            failures = findFailures.get();
+        }
+        return failures;
+    }
+
+    /** Lists the good tasks that are on bad hardware, or not ready, although a sound machine would admit them. */
+    private List<String> listStuckTasks() {
+        List<String> failures = new ArrayList<>();
+        for (String origin : reader.listSiteIds()) {
+            for (TaskView task : reader.listTasks(origin)) {
+                boolean failing = !task.getReady()
+                        || defects.machines().contains(new Defects.SiteMachine(task.getSite(), task.getMachine()));
+                boolean live = task.getState() == TaskState.TASK_STATE_RUNNING
+                        || task.getState() == TaskState.TASK_STATE_PENDING;
+                if (live
+                        && failing
+                        && task.getFailureCount() > 0
+                        && !defects.isBroken(task.getSpec())
+                        && hasAlternative(origin, task)) {
+                    failures.add("task_stuck: origin %s reports {%s} under %s"
+                            .formatted(origin, formatMessage(task), defects));
+                }
+            }
+        }
+        return failures;
+    }
+
+    private boolean hasAlternative(String origin, TaskView task) {
+        TaskSpec spec = task.getSpec().toBuilder().setId("alternative").build();
+        for (String site : reader.listSiteIds()) {
+            List<MachineView> machines = reader.listMachines(site);
+            boolean hasRoom = IntStream.range(0, machines.size())
+                    .anyMatch(index -> defects.isSound(site, index)
+                            && !machines.get(index).getDraining()
+                            && machines.get(index).getFreeAcceleratorSlots() >= spec.getAcceleratorSlots()
+                            && machines.get(index).getFreeMemoryMib() >= spec.getMemoryMib());
+            if (hasRoom && (site.equals(task.getSite()) || wouldPlace(origin, spec, site))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean wouldPlace(String origin, TaskSpec spec, String site) {
+        ClientRequest.Builder dryRun = ClientRequest.newBuilder()
+                .setDryRun(SubmitTask.newBuilder().setSpec(spec).setHost(site));
+        return reader.callSite(origin, dryRun).getAnswer().getOutcome() == Outcome.OUTCOME_PLACED;
+    }
+
+    private List<String> listWrongQuarantines() {
+        city.getEvents().advanceTime(VERDICT_NANOS);
+        List<String> failures = new ArrayList<>();
+        for (String site : reader.listSiteIds()) {
+            List<MachineView> machines = reader.listMachines(site);
+            for (int index = 0; index < machines.size(); index++) {
+                MachineView machine = machines.get(index);
+                coverage.recordIf(machine.getQuarantined(), Coverage.Situation.MACHINE_QUARANTINE);
+                coverage.recordIf(machine.getQuarantinedSlotsCount() > 0, Coverage.Situation.SLOT_QUARANTINE);
+                if (isQuarantined(machine) && defects.isSound(site, index)) {
+                    failures.add("wrong_quarantine: machine %d of site %s is {%s} under %s"
+                            .formatted(index, site, formatMessage(machine), defects));
+                }
+            }
+        }
+        return failures;
+    }
+
+    /** Cancels every task, so that trials have room. */
+    private void cancelAllTasks() {
+        for (String site : reader.listSiteIds()) {
+            reader.listTasks(site)
+                    .forEach(task -> reader.callSite(
+                            site,
+                            ClientRequest.newBuilder()
+                                    .setCancelTaskId(task.getSpec().getId())));
+        }
+    }
+
+    /** Submits a short task to each machine that has a quarantine and can take tasks, and lists those machines. */
+    private List<String> offerTrials() {
+        List<String> failures = new ArrayList<>();
+        for (String site : reader.listSiteIds()) {
+            List<MachineView> machines = reader.listMachines(site);
+            for (int index = 0; index < machines.size(); index++) {
+                if (isQuarantined(machines.get(index)) && !machines.get(index).getDraining()) {
+                    SubmitTask.Builder trial = createSubmission(1, 20_000).setMachine(index);
+                    trial.getSpecBuilder().setPriority(9);
+                    sendSubmission(site, trial);
+                    coverage.recordIf(true, Coverage.Situation.TRIAL_AFTER_REPAIR);
+                    failures.add("lasting_quarantine: repaired machine %d of site %s is {%s}"
+                            .formatted(index, site, formatMessage(machines.get(index))));
+                }
+            }
+        }
+        return failures;
+    }
+
+    private SubmitTask.Builder createSubmission(int slotCount, long durationMs) {
+        return SubmitTask.newBuilder()
+                .setSpec(TaskSpec.newBuilder()
+                        .setId("health-" + taskCount++)
+                        .setModel("model-" + random.nextInt(3))
+                        .setAcceleratorSlots(slotCount)
+                        .setMemoryMib(512)
+                        .setLatencyLimitMs(200)
+                        .setDurationMs(durationMs)
+                        .setPriority(random.nextInt(10)));
+    }
+
+    private void sendSubmission(String origin, SubmitTask.Builder submission) {
+        city.sendRequest(
+                origin,
+                ClientRequest.newBuilder()
+                        .setIdempotencyKey(submission.getSpec().getId())
+                        .setSubmit(submission)
+                        .build(),
+                _ -> {});
+    }
+
+    private static boolean isQuarantined(MachineView machine) {
+        return machine.getQuarantined() || machine.getQuarantinedSlotsCount() > 0;
+    }
+}

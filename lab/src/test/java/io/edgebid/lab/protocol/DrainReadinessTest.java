@@ -1,0 +1,118 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.DrainView;
+import io.edgebid.core.proto.ListTasks;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A drain stops a few tasks at a time, and is done when they work again. */
+class DrainReadinessTest extends AbstractProtocolTest {
+    private static final int TASK_COUNT = 8;
+    private static final List<String> TASK_IDS = createIds(TASK, TASK_COUNT);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainKeepsMostTasksReadyAndEndsWhenAllAre(boolean wholeSite) {
+        startCity(Fault.NONE);
+        DrainRequest.Builder request = wholeSite
+                ? DrainRequest.newBuilder()
+                : DrainRequest.newBuilder().setMachine(3);
+
+        city.sendDrainRequest(ORIGIN, request.clone().setDraining(true));
+        int pollCount = 0;
+        for (; !isDone(request); pollCount++) {
+            assertThat(pollCount).isLessThan(400);
+            assertThat(countReadyTasks()).isGreaterThanOrEqualTo(TASK_COUNT - 2);
+            if (pollCount == 10) {
+                city.getLeader(ORIGIN).restart(DiskState.INTACT);
+            }
+            city.advanceMillis(100);
+        }
+
+        assertThat(pollCount).isGreaterThan(10);
+        assertThat(countReadyTasks()).isEqualTo(TASK_COUNT);
+        TASK_IDS.forEach(id -> assertExecutionSites(id, ORIGIN, wholeSite ? HOST : ORIGIN));
+    }
+
+    @Test
+    void tasksThatNeverReportReadinessDoNotHangADrain() {
+        startCity(new Fault(0, Fault.NEVER));
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(30_000);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
+                .extracting(DrainView::getRemainingTaskCount, DrainView::getLoadingTaskCount)
+                .containsExactly(6, 2);
+
+        city.advanceMillis(35_000);
+        assertThat(isDone(DrainRequest.newBuilder())).isTrue();
+    }
+
+    @Test
+    void taskThatWasReadyIsAwaitedAcrossAFailoverUntilItEnds() {
+        city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(5000);
+        injectFault(ORIGIN, new Fault(0, Fault.NEVER));
+
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(2000);
+        restartSite(HOST);
+        city.advanceMillis(70_000);
+
+        assertThat(city.sendDrainRequest(HOST, DrainRequest.newBuilder()).getLoadingTaskCount())
+                .isEqualTo(1);
+        city.cancelTask(ORIGIN, TASK);
+        city.advanceMillis(1000);
+        assertThat(city.sendDrainRequest(HOST, DrainRequest.newBuilder()).getLoadingTaskCount())
+                .isZero();
+    }
+
+    /** Each task has its own model, so that each must load after its move. */
+    private void startCity(Fault fault) {
+        city = CityFixture.builder()
+                .addSite(CitySite.of(
+                        ORIGIN,
+                        null,
+                        1000,
+                        List.of(new MachineGroup(3, 0, 0), new MachineGroup(2, TASK_COUNT, 16_384))))
+                .addSites(HOST)
+                .startCity();
+        injectFault(ORIGIN, fault);
+        injectFault(HOST, fault);
+        TASK_IDS.forEach(id -> city.submitPinnedTask(ORIGIN, createTask(id).setModel(id), 3));
+        city.advanceMillis(5000);
+    }
+
+    private void injectFault(String site, Fault fault) {
+        city.listNodes(site).forEach(node -> node.getProcessModel().setFaults((_, _) -> fault));
+    }
+
+    private boolean isDone(DrainRequest.Builder request) {
+        DrainView view = city.sendDrainRequest(ORIGIN, request);
+        return view.getRemainingTaskCount() + view.getLoadingTaskCount() == 0;
+    }
+
+    private long countReadyTasks() {
+        return sendRequest(ORIGIN, ClientRequest.newBuilder().setListTasks(ListTasks.getDefaultInstance()))
+                .getTasks()
+                .getTasksList()
+                .stream()
+                .filter(TaskView::getReady)
+                .count();
+    }
+}

@@ -1,0 +1,99 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_TASK_LIMIT;
+import static io.edgebid.core.proto.Outcome.OUTCOME_REFUSED;
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A site admits and restarts only what its executors can start. */
+class ExecutorLimitTest extends AbstractProtocolTest {
+    @Test
+    void nodeAtItsExecutionLimitTakesNoTaskAndReportsNoRoom() {
+        startLimitedCity(2, 0);
+        placeTasks(HOST, "own", 2, HOST);
+        city.advanceMillis(3000);
+
+        assertThat(sendRequest(HOST, ClientRequest.newBuilder().setSubmit(pinToHost(1)))
+                        .getAnswer()
+                        .getCandidatesList())
+                .extracting(CandidateView::getReason)
+                .containsExactly(DECLINE_REASON_TASK_LIMIT);
+        assertRefusedAsPredicted(pinToHost(1));
+        assertPlaced(city.submitTask(HOST, createTask("excess")), ORIGIN);
+    }
+
+    @Test
+    void taskWithMoreSlotsThanAnExecutionCanHaveIsRefused() {
+        startLimitedCity(0, 2);
+
+        assertRefusedAsPredicted(pinToHost(3));
+        assertPlaced(
+                sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(pinToHost(2)))
+                        .getAnswer(),
+                HOST);
+    }
+
+    @Test
+    void taskRestartsOnAnotherMachineAfterTheUplinkWasLoweredBelowItsUse() {
+        city = CityFixture.builder().addSite(ORIGIN, 4, 4).startCity();
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
+        city.getSimulation()
+                .redeclareSite(CitySite.of(ORIGIN, null, 5, List.of(new MachineGroup(4, 4, 16_384))), () -> 0);
+        city.advanceMillis(3000);
+
+        city.getNode(ORIGIN, 3).kill();
+        city.advanceMillis(6000);
+
+        assertRunningAt(TASK, ORIGIN);
+    }
+
+    @Test
+    void taskThatNoLongerFitsItsMachineRestartsElsewhere() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 2))
+                .addSites(HOST)
+                .startCity();
+        placeTasks(ORIGIN, TASK, 2, ORIGIN);
+        city.getSimulation().redeclareSite(createSiteWithOneWorker(ORIGIN, 1), () -> 0);
+        city.advanceMillis(3000);
+
+        city.getNode(ORIGIN, 3).restart(DiskState.INTACT);
+        city.advanceMillis(8000);
+
+        assertThat(createIds(TASK, 2)).flatMap(city::listRunningSites).containsExactlyInAnyOrder(ORIGIN, HOST);
+    }
+
+    private void startLimitedCity(int maxExecutionCount, int maxSlotsPerExecution) {
+        city = CityFixture.builder()
+                .addSites(ORIGIN)
+                .addSite(createSiteWithOneWorker(HOST, 8))
+                .startCity();
+        city.getNode(HOST, 3).getProcessModel().setLimits(maxExecutionCount, maxSlotsPerExecution);
+        city.advanceMillis(10_000);
+    }
+
+    private void assertRefusedAsPredicted(SubmitTask submission) {
+        assertThat(List.of(
+                        ClientRequest.newBuilder().setDryRun(submission),
+                        ClientRequest.newBuilder().setSubmit(submission)))
+                .extracting(request -> sendRequest(ORIGIN, request).getAnswer().getOutcome())
+                .containsOnly(OUTCOME_REFUSED);
+    }
+
+    private static SubmitTask pinToHost(int slotCount) {
+        return SubmitTask.newBuilder()
+                .setSpec(createTask(TASK).setAcceleratorSlots(slotCount))
+                .setHost(HOST)
+                .build();
+    }
+}
