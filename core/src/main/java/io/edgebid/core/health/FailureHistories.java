@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FailureHistories {
     /** A task that fails on more machines is itself the likelier cause. After as many of one site, it tries another. */
-    private static final int MAX_SUSPECT_COUNT = 2;
+    static final int MAX_SUSPECT_COUNT = 2;
     /** Three sites' worth. With a full history a task stays where it is, so that it does not tour the city. */
     static final int MAX_LOCATION_COUNT = 3 * MAX_SUSPECT_COUNT;
     /** A task that stays forgets its oldest location after this many failures, about 2 minutes at the longest backoff. */

@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.health.MachineSelector;
+import io.edgebid.core.health.ModelFailures;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
@@ -70,7 +71,7 @@ public final class ExecutionSupervisor {
         this.executions = new ExecutionTable(context);
         this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff);
         this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
-        this.health = new HealthMonitor(context, executions, quarantines);
+        this.health = new HealthMonitor(context, executions, quarantines, new ModelFailures(context));
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */

@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.health.FailureHistories;
+import io.edgebid.core.health.ModelFailures;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
@@ -17,12 +18,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies what executions do to their tasks' failure histories and to the quarantines. */
-record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantines quarantines) {
+record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantines quarantines, ModelFailures models) {
     /** Returns the task's history after its execution has ended with {@code status}. */
     FailureHistory recordFailure(Reservation reservation, ExecutionStatus status) {
         ExecutionProgress progress = executions.findProgress(reservation);
         long elapsedMs = status.getCheckpoint().getElapsedMs();
         long firstElapsedMs = progress == null || executions.isInherited(reservation) ? 0 : progress.firstElapsedMs();
+        if (reservation.getFailures().getFailureCount() > 0) {
+            models.recordFailure(reservation.getSpec().getModel(), reservation.getMachine());
+        }
         return FailureHistories.recordFailure(
                 reservation.getFailures(),
                 new FailureHistories.Failure(
@@ -62,6 +66,10 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
     /** Quarantines the part of the location that no execution has since got ready on. */
     void handleAccusation(HealthMessage accusation) {
         FailureLocation accused = accusation.getLocation();
+        if (models.isWidespread(accusation.getModel())
+                && !hasWorkedSince(accusation.getModel(), accused.getExecutionId())) {
+            return;
+        }
         List<ExecutionStatus> witnesses = streamProgress(accused.getMachine())
                 .filter(ExecutionProgress::isReady)
                 .map(ExecutionProgress::status)
@@ -120,6 +128,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                     SiteMessage.newBuilder()
                             .setHealth(HealthMessage.newBuilder()
                                     .setLocation(culprit)
+                                    .setModel(reservation.getSpec().getModel())
                                     .setLongestRunMs(reservation.getFailures().getLongestRunMs())
                                     .setReason("task %s of site %s failed here and then worked elsewhere: %s"
                                             .formatted(
@@ -127,6 +136,17 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                                                     reservation.getOrigin(),
                                                     reservation.getFailures().getLastFailure()))));
         }
+    }
+
+    /** Returns whether an execution of the model that started before {@code executionId} is still ready. */
+    private boolean hasWorkedSince(String model, long executionId) {
+        return context.getLedger()
+                .getReservations()
+                .streamHosted(_ -> true)
+                .filter(reservation -> reservation.getExecutionId() < executionId
+                        && reservation.getSpec().getModel().equals(model))
+                .flatMap(reservation -> Stream.ofNullable(executions.findProgress(reservation)))
+                .anyMatch(ExecutionProgress::isReady);
     }
 
     private Stream<ExecutionProgress> streamProgress(int machine) {

@@ -7,6 +7,7 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainView;
 import io.edgebid.core.proto.ListTasks;
+import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
@@ -14,6 +15,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +82,35 @@ class DrainReadinessTest extends AbstractProtocolTest {
         city.advanceMillis(1000);
         assertThat(city.sendDrainRequest(HOST, DrainRequest.newBuilder()).getLoadingTaskCount())
                 .isZero();
+    }
+
+    @Test
+    @Tag("slow")
+    void siteOfThreeThousandTasksThatLoadForAMinuteDrainsInTenWaves() {
+        List<MachineGroup> machines = List.of(new MachineGroup(25, 128, 8_000_000));
+        city = CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 40_000, machines))
+                .addSite(CitySite.of(HOST, null, 40_000, machines))
+                .startCity();
+        for (int batch = 0; batch < 30; batch++) {
+            awaitAnswers(createIds(TASK + batch, 100).stream()
+                    .map(id -> city.startSubmit(
+                            ORIGIN,
+                            createTask(id)
+                                    .setModel(id)
+                                    .setKind(TaskKind.TASK_KIND_CHAT)
+                                    .setMemoryMib(59_000)))
+                    .toList());
+        }
+        city.advanceMillis(65_000);
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(30_000);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getLoadingTaskCount())
+                .isEqualTo(300);
+
+        city.advanceMillis(600_000);
+        assertThat(isDone(DrainRequest.newBuilder())).isTrue();
     }
 
     /** Each task has its own model, so that each must load after its move. */

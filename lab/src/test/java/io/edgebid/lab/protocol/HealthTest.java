@@ -28,7 +28,10 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks, machines and slots whose executions fail. */
 class HealthTest extends AbstractProtocolTest {
@@ -182,6 +185,34 @@ class HealthTest extends AbstractProtocolTest {
         createIds(TASK, 10)
                 .forEach(id -> assertThat(city.getTask(ORIGIN, id).getReady()).isTrue());
         sites.forEach(site -> assertThat(listQuarantineEvents(site)).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 2000, 3000, 5000})
+    void briefOutageOfAModelOnManyMachinesQuarantinesNothing(int outageMillis) {
+        city = CityFixture.builder().addSite(ORIGIN, 8, 4).addSites(HOST).startCity();
+        injectFault(ORIGIN, (_, _) -> true);
+        injectFault(HOST, (_, _) -> true);
+        awaitAnswers(startSubmissions(ORIGIN, TASK, 14));
+        city.advanceMillis(outageMillis);
+
+        injectFault(ORIGIN, (_, _) -> false);
+        injectFault(HOST, (_, _) -> false);
+        city.advanceMillis(20_000);
+
+        assertThat(listQuarantineEvents(ORIGIN)).isEmpty();
+    }
+
+    @Test
+    void manyBadMachinesAreQuarantinedWhileTheModelWorksOnAnother() {
+        city = CityFixture.builder().addSite(ORIGIN, 5, 4).addSites(HOST).startCity();
+        injectFault(ORIGIN, (assignment, _) -> assignment.getMachine() < 3);
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 4);
+        IntStream.range(0, 3).forEach(machine -> city.submitPinnedTask(ORIGIN, createTask("on-" + machine), machine));
+
+        city.advanceMillis(20_000);
+
+        assertThat(city.getSite(ORIGIN).getQuarantinedMachineCount()).isEqualTo(3);
     }
 
     private void quarantineBadMachine() {
