@@ -29,6 +29,8 @@ public final class SiteLeaseHolder {
         long generationId;
         long startNanos = Timing.NEVER;
         long requestNanos = Timing.NEVER;
+        /** When this leader last changed the stored generation. */
+        long storedNanos = Timing.NEVER;
     }
 
     private final LeaderContext context;
@@ -52,15 +54,14 @@ public final class SiteLeaseHolder {
     public boolean handleGrant(String grantor, LeaseGrant grant) {
         LeaseId lease = grant.getLease();
         boolean fromOrigin = grantor.equals(lease.getOrigin());
+        // A reading of another leader's clock says nothing about this one, and none is in the future.
+        boolean timed = grant.getStart().getTerm() == context.getLedger().getTerm()
+                && grant.getStart().getNanos() <= context.getNowNanos();
         if (fromOrigin) {
-            storeGeneration(grant);
+            storeGeneration(grant, timed ? grant.getStart().getNanos() : Timing.NEVER);
         }
         Generation generation = context.getLedger().findHeldGeneration(lease.getOrigin());
-        // A reading of another leader's clock says nothing about this one, and none is in the future.
-        if (generation == null
-                || generation.getId() != lease.getGenerationId()
-                || grant.getStart().getTerm() != context.getLedger().getTerm()
-                || grant.getStart().getNanos() > context.getNowNanos()) {
+        if (generation == null || generation.getId() != lease.getGenerationId() || !timed) {
             return false;
         }
         Renewal renewal = getRenewal(lease.getOrigin());
@@ -117,13 +118,18 @@ public final class SiteLeaseHolder {
     }
 
     /** Durable, so that a later leader finds the witnesses without the origin, and never asks replaced ones. */
-    private void storeGeneration(LeaseGrant grant) {
+    private void storeGeneration(LeaseGrant grant, long startNanos) {
         LeaseId lease = grant.getLease();
         Generation stored = context.getLedger().findHeldGeneration(lease.getOrigin());
-        if (stored == null
-                || stored.getId() < lease.getGenerationId()
-                || (stored.getId() == lease.getGenerationId()
-                        && stored.getWitnessVersion() < grant.getWitnessVersion())) {
+        Renewal renewal = getRenewal(lease.getOrigin());
+        int order = stored == null
+                ? 1
+                : stored.getId() != lease.getGenerationId()
+                        ? Long.compare(lease.getGenerationId(), stored.getId())
+                        : Integer.compare(grant.getWitnessVersion(), stored.getWitnessVersion());
+        // A lower one that was granted after the row was stored is no delayed message: the origin has lost its disks.
+        if (order > 0 || (order < 0 && startNanos > renewal.storedNanos)) {
+            renewal.storedNanos = context.getNowNanos();
             context.write(LedgerRecord.newBuilder()
                     .setPutHeldGeneration(Generation.newBuilder()
                             .setSite(lease.getOrigin())

@@ -102,7 +102,10 @@ public final class WorkerLeases {
             return false;
         }
         boolean wasAvailable = isAvailable(session);
-        if (report.getIncarnation() != session.incarnation || report.getSentNanos() >= session.reportSentNanos) {
+        // The order expires, or one wrong clock reading would hide every later report.
+        if (report.getIncarnation() != session.incarnation
+                || report.getSentNanos() >= session.reportSentNanos
+                || context.getAge(session.reportReceiptNanos) > Timing.WORKER_LEASE) {
             session.incarnation = report.getIncarnation();
             session.reportSentNanos = report.getSentNanos();
             session.shuttingDown = report.getShuttingDown();

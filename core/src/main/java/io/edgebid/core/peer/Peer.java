@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Peer {
     /** Allows for two commits and a busy process at the peer. */
     private static final long REPLY_SLACK = Timing.fromMillis(200);
-    /** A leader that has been silent this long is replaced even by one with a lower term, as after a loss of data. */
+    /** A leader that has been silent this long is replaced even by an earlier term or time, as after a loss of data. */
     private static final long LEADER_RETENTION = Timing.fromMillis(5000);
 
     private static final long GAP_RETENTION = Timing.fromMillis(3000);
@@ -136,9 +136,10 @@ public final class Peer {
     /** Takes the routing and load from the envelope, unless a newer one has arrived. Returns whether it did. */
     boolean update(SiteEnvelope envelope, long nowNanos) {
         LeaderTime sent = envelope.getSent();
-        boolean newer = sent.getTerm() == latestTime.getTerm()
-                ? sent.getNanos() > latestTime.getNanos()
-                : sent.getTerm() > latestTime.getTerm() || nowNanos - receiptNanos > LEADER_RETENTION;
+        boolean newer = nowNanos - receiptNanos > LEADER_RETENTION
+                || (sent.getTerm() == latestTime.getTerm()
+                        ? sent.getNanos() > latestTime.getNanos()
+                        : sent.getTerm() > latestTime.getTerm());
         if (newer) {
             if (sent.getTerm() == latestTime.getTerm() && envelope.getSequenceNumber() > receivedSequenceNumber + 1) {
                 gapNanos = nowNanos;

@@ -38,6 +38,7 @@ public final class Worker {
     private long earliestExpiryNanos = Long.MAX_VALUE;
 
     private long heartbeatNanos = Timing.NEVER;
+    private long commandNanos = Timing.NEVER;
     private long term;
     private long sequenceNumber;
     private long leaseExpiryCount;
@@ -109,6 +110,11 @@ public final class Worker {
     public void handleCommand(WorkerCommand command, long nowNanos) {
         // Before any renewal: the leader may already have restarted these tasks elsewhere.
         stopExpired(nowNanos);
+        if (nowNanos - commandNanos > Timing.WORKER_LEASE) {
+            // An overtaken command can no longer start anything, and one wrong number must not hide every later one.
+            term = 0;
+            sequenceNumber = 0;
+        }
         if (command.getIncarnation() != incarnation || command.getTerm() < term) {
             return;
         }
@@ -131,6 +137,7 @@ public final class Worker {
     }
 
     private void applyOrderedCommand(WorkerCommand command, long nowNanos) {
+        commandNanos = nowNanos;
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         if (command.getWorkerLeaseNanos() > 0) {

@@ -43,6 +43,9 @@ public final class Node implements NodeService, FrameReceiver {
     /** Bounds the rate of elections, since a peer repeats its input as soon as it sees a new leader. */
     private static final long FAILED_TERM_DELAY = Timing.fromMillis(100);
 
+    /** A live leader sends notices more often. After this a lower term is accepted, so a wrong one does not last. */
+    private static final long NOTICE_RETENTION = Timing.fromMillis(3000);
+
     private final NodeSettings settings;
     private final Platform platform;
     private final EventLoop loop;
@@ -59,6 +62,7 @@ public final class Node implements NodeService, FrameReceiver {
     private LeaderNotice latestNotice = LeaderNotice.getDefaultInstance();
     private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
     private List<NodeId> connectedNodes = List.of();
+    private long noticeNanos = Timing.NEVER;
     private long failedTermCount;
     private boolean gatewayTickScheduled;
     private boolean joined;
@@ -268,10 +272,11 @@ public final class Node implements NodeService, FrameReceiver {
     }
 
     private void handleLeaderNotice(NodeId sender, LeaderNotice notice) {
-        if (notice.getTerm() < latestNotice.getTerm()) {
+        if (notice.getTerm() < latestNotice.getTerm() && loop.nanoTime() - noticeNanos < NOTICE_RETENTION) {
             return;
         }
-        boolean leaderChanged = notice.getTerm() > latestNotice.getTerm();
+        boolean leaderChanged = notice.getTerm() != latestNotice.getTerm();
+        noticeNanos = loop.nanoTime();
         latestNotice = notice;
         leader = sender;
         if (leaderChanged) {
