@@ -94,7 +94,7 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(execution -> execution.stopReason() == Reason.SHUTDOWN
                                 && execution.startUs() <= move.source().startUs());
             case SUBMISSION -> false;
-            case OFFLOAD, MAKE_ROOM, LATENCY, RECOVERY -> true;
+            case OFFLOAD, MAKE_ROOM, LATENCY, RECOVERY, UNSPECIFIED -> true;
             case null -> true;
         };
     }

@@ -34,7 +34,8 @@ public record LedgerLine(
         DRAIN,
         LATENCY,
         RECOVERY,
-        FAILURE;
+        FAILURE,
+        UNSPECIFIED;
 
         static Cause of(MoveCause cause) {
             return valueOf(cause.name().substring("MOVE_CAUSE_".length()));
