@@ -227,3 +227,25 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, severity: warning}
             exp_annotations: {summary: "A fault is delaying moves that site a has acknowledged."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_failed_terms_total{site="a",node="0"}', values: 0 0 1}
+      - {series: 'edgebid_failed_terms_total{site="b",node="0"}', values: 3 3 3}
+    alert_rule_test:
+      - alertname: EdgebidLeaderFailed
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {site: a, node: "0", severity: warning}
+            exp_annotations: {summary: "A defect ended a term of a/0 as leader; its log has the stack trace."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_invalid_frames_total{site="a"}', values: 0+1x70}
+      - {series: 'edgebid_invalid_frames_total{site="b"}', values: 0x30 0+1x40}
+    alert_rule_test:
+      - alertname: EdgebidFramesInvalid
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning}
+            exp_annotations: {summary: "Site a keeps receiving invalid frames; its logs name the sender."}

@@ -171,3 +171,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A fault is delaying moves that site {{ $labels.site }} has acknowledged."
+
+      # The process survives, so NodeDown does not show it.
+      - alert: EdgebidLeaderFailed
+        expr: sum by (site, node) (increase(edgebid_failed_terms_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A defect ended a term of {{ $labels.site }}/{{ $labels.node }} as leader; its log has the stack trace."
+
+      # They are expected during a rolling upgrade.
+      - alert: EdgebidFramesInvalid
+        expr: sum by (site) (increase(edgebid_invalid_frames_total[5m])) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} keeps receiving invalid frames; its logs name the sender."
