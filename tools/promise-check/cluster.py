@@ -62,6 +62,10 @@ class Node:
         finally:
             connection.close()
 
+    def get_config_path(self):
+        command = self.entry["command"]
+        return pathlib.Path(command[command.index("--config") + 1] if "--config" in command else command[-1])
+
     def get_health(self):
         status, body, _ = self.send_request("GET", "/readyz", timeout_s=1)
         return body if status else {}
@@ -111,6 +115,30 @@ class Cluster:
     def is_site_ready(self, site):
         states = [node.get_health() for node in self.sites[site]]
         return all(state.get("ready") for state in states) and sum(state["voter"] for state in states) == 3
+
+    def set_broken_slots(self, node, slots):
+        """Makes task.py fail on these slots of the node's machines. It needs enable_broken_slots."""
+        path = self._get_broken_slots_path(node)
+        path.with_suffix(".new").write_text(json.dumps(list(slots)))
+        path.with_suffix(".new").replace(path)
+
+    def enable_broken_slots(self):
+        """Restarts every node with a BROKEN_SLOTS_FILE of its own, since `cluster up` gives all nodes one environment."""
+        for node in self.nodes:
+            node.send_signal(signal.SIGKILL)
+            self._get_broken_slots_path(node).parent.mkdir(exist_ok=True)
+            self.set_broken_slots(node, [])
+            with edit_json(node.get_config_path()) as config:
+                for model in config["process_executor"]["models"].values():
+                    model["environment"] = {"BROKEN_SLOTS_FILE": str(self._get_broken_slots_path(node))}
+        for node in self.nodes:
+            node.restart_process("intact")
+        if not wait_until(lambda: all(map(self.is_site_ready, self.sites)), 60):
+            raise TimeoutError("the sites are not ready 60 s after their restart")
+
+    def _get_broken_slots_path(self, node):
+        # Tasks cannot read the cluster's directory.
+        return self.directory.with_name("broken-slots") / f"{node.site}.{node.index}.json"
 
     @contextlib.contextmanager
     def apply_link_fault(self, kind, *faults):

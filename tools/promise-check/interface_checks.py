@@ -2,7 +2,6 @@
 
 import concurrent.futures
 import json
-import pathlib
 import random
 import shutil
 import signal
@@ -132,7 +131,7 @@ class ClusterChecker:
 
     def check_malformed_frames(self):
         """Sends invalid bytes to the first node's peer port, without TLS and with this cluster's own certificates."""
-        peer_config_path = get_config_path(self.cluster.sites["site-2"][2])
+        peer_config_path = self.cluster.sites["site-2"][2].get_config_path()
         config = json.loads(peer_config_path.read_text())
         directory = json.loads((peer_config_path.parent / config["directory_file"]).read_text())
         host, port = directory["sites"][0]["nodes"][0]["peer_address"].rsplit(":", 1)
@@ -153,8 +152,8 @@ class ClusterChecker:
         stopped.send_signal(signal.SIGKILL)
         wait_until(lambda: not stopped.is_alive(), 10)
         running.save_stale_disk()
-        config = json.loads(get_config_path(stopped).read_text())
-        path = get_config_path(stopped).with_name("invalid.json")
+        config = json.loads(stopped.get_config_path().read_text())
+        path = stopped.get_config_path().with_name("invalid.json")
         for text, fields in (("in use", {"api_listen_address": running.entry["api_url"].removeprefix("http://")}),
                              ("lock", {"data_directory": str(running.data_directory)}),
                              ("belongs", {"data_directory": str(running.stale_directory)}),
@@ -185,11 +184,6 @@ class ClusterChecker:
 
     def read_state(self):
         return self.expect_status(200, "GET", "/v1/site")["committed"], self.expect_status(200, "GET", "/v1/tasks")
-
-
-def get_config_path(node):
-    command = node.entry["command"]
-    return pathlib.Path(command[command.index("--config") + 1] if "--config" in command else command[-1])
 
 
 def is_closed(stream):

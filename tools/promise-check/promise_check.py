@@ -14,6 +14,7 @@ from operator_checks import check_operations
 from records import Findings
 from session import run_session
 from session_checks import SessionRecord
+from status_cases import CASES, check_cases
 from workloads import WORKLOADS
 
 
@@ -24,12 +25,14 @@ def parse_options():
                               ("record", "check the record of a bench run or of a live session"),
                               ("damage", "damage a record in memory, and require that each damage is detected"),
                               ("interface", "try routes, exit codes and bad input in a new directory"),
+                              ("statuses", "try one fault at a time, and compare answers and statuses with what happened"),
                               ("operations", "try restarts, damaged logs and forced recovery in a new directory")):
         command = commands.add_parser(name, help=description, description=description)
         command.add_argument("directory", type=lambda text: pathlib.Path(text).resolve())
         command.add_argument("--examples", type=int, default=3, help="examples printed per rule")
         if name in ("record", "damage"):
             command.add_argument("--scenario", type=pathlib.Path, help="the scenario of a bench run")
+    commands.choices["statuses"].add_argument("--case", choices=CASES, action="append", help="default: all")
     live = commands.choices["live"]
     live.add_argument("--faults", choices=PROFILES, default="all")
     live.add_argument("--workload", choices=WORKLOADS, default="requests")
@@ -52,6 +55,8 @@ def main():
         check_interface(findings, options.directory)
     elif options.command == "operations":
         check_operations(findings, options.directory)
+    elif options.command == "statuses":
+        check_cases(findings, options.directory, options.case or CASES)
     elif options.command == "live":
         run_session(options)
         SessionRecord(options.directory).run_checks(findings)

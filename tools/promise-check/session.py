@@ -38,10 +38,11 @@ def measure_stalls(stopped, path):
 
 
 @contextlib.contextmanager
-def start_consumer(directory):
+def start_consumer(directory, settings_by_model):
     """Yields the consumer's port and the arguments of `cluster up` that run task.py, then saves the reports."""
     command = [sys.executable, "-I", "-S", str(TOOL_DIRECTORY / "task.py")]
-    (directory / "executor.json").write_text(json.dumps({"models": {"*": {"command": command}}, "working_directory": "/"}))
+    models = {name: {"command": command} | settings for name, settings in settings_by_model.items()}
+    (directory / "executor.json").write_text(json.dumps({"models": models, "working_directory": "/"}))
     with subprocess.Popen([sys.executable, TOOL_DIRECTORY / "consumer.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as consumer:
         try:
             yield int(consumer.stdout.readline()), ("--process-executor", directory / "executor.json")
@@ -71,7 +72,8 @@ def run_session(options):
     city = generate_city(random.Random(options.seed), options.sites, driver_class.has_policies)
     (directory / "city.json").write_text(json.dumps(city))
     with contextlib.ExitStack() as stack:
-        consumer_port, arguments = stack.enter_context(start_consumer(directory)) if options.executor == "process" else (None, ())
+        consumer_port, arguments = (stack.enter_context(start_consumer(directory, {"*": {}}))
+                                    if options.executor == "process" else (None, ()))
         cluster = stack.enter_context(
             start_cluster(directory / "city.json", directory / "cluster", options.processes_per_site, arguments))
         stack.enter_context(follow_events(cluster, directory))

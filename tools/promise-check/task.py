@@ -1,11 +1,14 @@
 """The process of each task under `--executor process`. It reports every unit of work to consumer.py.
 
 Its parameters are the consumer's port and a behavior: `plain`, `ignore_sigterm`, `exit_once` (the first execution fails),
-`complete` (it ends the task itself) or `fork` (a descendant in another session does the work, and ignores SIGTERM).
+`complete` (it ends the task itself), `fork` (a descendant in another session does the work, and ignores SIGTERM),
+`crash` (every execution fails), `load` (it is ready after 8 s), `hang` (never ready), or `stop` or `close_port` (after 2 s
+of work). It also fails on the slots that the file BROKEN_SLOTS_FILE lists.
 """
 
 import json
 import os
+import pathlib
 import signal
 import socket
 import sys
@@ -13,10 +16,17 @@ import time
 
 STEP_PERIOD_S = 0.02
 FINAL_COUNT = 100
+LOAD_DURATIONS_S = {"load": 8, "hang": 3600}
 
 assignment = json.loads(sys.stdin.buffer.readline())
 consumer_port, behavior = assignment["parameters"].split()
 count = int(assignment["checkpoint"] or 0)
+broken_slots_file = os.environ.get("BROKEN_SLOTS_FILE")
+broken_slots = json.loads(pathlib.Path(broken_slots_file).read_text()) if broken_slots_file else []
+if behavior == "crash" or {*broken_slots} & {*assignment["slots"]}:
+    sys.exit(3)
+time.sleep(LOAD_DURATIONS_S.get(behavior, 0))
+listener = socket.create_server(("127.0.0.1", assignment["port"])) if behavior == "close_port" else None
 signals = []
 signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
 if behavior == "fork":
@@ -39,4 +49,9 @@ while not signals or behavior in ("ignore_sigterm", "fork"):
         pass  # Exiting here would hide a process that outlives its node.
     if behavior == "exit_once" and count == FINAL_COUNT and assignment["fencing_token"] <= 10001:
         sys.exit(1)
+    if behavior == "stop" and count == FINAL_COUNT:
+        os.kill(os.getpid(), signal.SIGSTOP)
+    if listener and count == FINAL_COUNT:
+        listener.close()
+        time.sleep(3600)
     time.sleep(STEP_PERIOD_S)

@@ -1,0 +1,285 @@
+"""Provokes each case in which an answer or a status could be untrue, in a fresh city of three sites with one process per machine."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import json
+import random
+import signal
+import time
+
+from cluster import start_cluster, wait_until
+from event_checks import parse_time_us
+from interface_checks import TASK, run_command
+from records import SECOND_US, build_executions, read_clock_us, read_directory
+from session import start_consumer
+
+ORIGIN, HOST, WITNESS = "site-0", "site-1", "site-2"
+SLOT_COUNT = 4
+TIMEOUT_S = 30
+SETTINGS_BY_MODEL = {"detector-s": {}, "supervised": {"startup_timeout_s": 12, "heartbeat_timeout_s": 3}}
+WATERMARKS = {"high_watermark": 0.7, "low_watermark": 0.5, "move_cooldown_s": 8}
+
+
+class CaseChecker:
+    def __init__(self, findings, cluster, consumer_port):
+        self.findings, self.require, self.cluster, self.consumer_port = findings, findings.require, cluster, consumer_port
+        self.site_options = "--dir", cluster.directory, "--site", ORIGIN
+
+    def call_site(self, method, path, body=None, site=ORIGIN):
+        status, answer, _ = self.cluster.sites[site][-1].send_request(method, path, body)
+        self.require(status == 200, "api.status", method, path, status, answer)
+        return answer
+
+    def submit_task(self, task, behavior="plain", site=ORIGIN, **fields):
+        body = TASK | {"id": task, "parameters": f"{self.consumer_port} {behavior}"} | fields
+        return self.call_site("POST", "/v1/tasks", body, site)
+
+    def get_view(self, task):
+        return self.call_site("GET", f"/v1/tasks/{task}")
+
+    def list_views(self):
+        return self.call_site("GET", "/v1/tasks")["tasks"]
+
+    def list_events(self, task, *types):
+        return [event for event in self.call_site("GET", f"/v1/tasks/{task}/history")["events"] if event["type"] in types]
+
+    def list_executions(self, task):
+        return build_executions(read_directory(self.cluster.directory / "record/executions"))[task]
+
+    def list_quarantined_machines(self):
+        return [machine | {"site": site} for site in self.cluster.sites
+                for machine in self.call_site("GET", "/v1/machines", site=site)["machines"] if machine.get("quarantine_reason")]
+
+    def expect_view(self, rule, task, condition, timeout_s=TIMEOUT_S):
+        """Requires the task's status to meet condition within timeout_s, and records how long that took."""
+        start = time.monotonic()
+        self.require(wait_until(lambda: condition(self.get_view(task)), timeout_s), rule, self.get_view(task))
+        self.findings.figures.setdefault(f"{rule}_s", []).append(round(time.monotonic() - start, 1))
+        return self.get_view(task)
+
+    def wait_until_ready(self, task):
+        return self.expect_view("status.ready", task, lambda view: view["ready"])
+
+    def partition_origin(self, *others):
+        return self.cluster.apply_link_fault("partitions", {"sites": [ORIGIN], "others": others, "one_way": False})
+
+    def check_delayed_moves(self):
+        """Cuts the origin off for 30 s during 60 offloads."""
+        def offload_task(index):
+            time.sleep(index * 0.01)
+            return self.call_site("POST", f"/v1/tasks/task-{index}/offload")
+
+        for index in range(60):
+            self.submit_task(f"task-{index}", accelerator_slots=0, memory_mib=16)
+        with concurrent.futures.ThreadPoolExecutor(60) as pool:
+            results = pool.map(offload_task, range(60))
+            time.sleep(0.4)
+            with self.partition_origin(HOST, WITNESS):
+                placed = [answer for answer in results if answer["outcome"] == "placed"]
+                delayed = [answer for answer in placed if not answer["started"]]
+                self.require(delayed, "case.not_provoked", "no offload was delayed")
+                time.sleep(28)
+                for answer in delayed:
+                    view = self.get_view(answer["id"])
+                    self.require(answer.get("delay") == view.get("delay") == "fault" and not view["ready"]
+                                 and not answer.keys() & {"fencing_token", "endpoint"}, "status.delay", answer, view)
+                self.require(self.call_site("GET", "/v1/site").get("delayed_move_count") == len(delayed), "status.counts", delayed)
+        self.findings.figures["delayed_move_count"] = len(delayed)
+        for answer in delayed:
+            self.expect_view("P3.move_dropped", answer["id"],
+                             lambda view: view["state"] == "running" and view["site"] != ORIGIN and not view.get("delay"), 10)
+        for answer in placed:
+            self.require(self.list_executions(answer["id"])[-1].site != ORIGIN, "P3.move_dropped", answer)
+
+    def check_unreachable_host(self):
+        """Cuts the origin off from the host alone, then from every site for 40 s."""
+        for task in ("relayed", "cancelled", "remote"):
+            self.submit_task(task, host=HOST)
+            self.wait_until_ready(task)
+        with self.partition_origin(HOST):
+            self.call_site("DELETE", "/v1/tasks/relayed")
+            self.expect_cancelled("relayed", 3)
+        time.sleep(5)
+        self.wait_until_ready("remote")
+        with self.partition_origin(HOST, WITNESS):
+            start_us = read_clock_us()
+            run_command(self.findings, 0, "cancelling", "cancel", "cancelled", *self.site_options)
+            view = self.expect_view("status.unreachable", "remote", lambda view: view.get("host_unreachable_since"), 4)
+            run_command(self.findings, 0, "unreachable", "status", "remote", *self.site_options)
+            run_command(self.findings, 3, "site_unreachable", "recall", "remote", "--json", *self.site_options)
+            time.sleep(36)
+            since = view.get("host_unreachable_since")
+            self.require(since and abs(parse_time_us({"time": since}) - start_us) < 3 * SECOND_US
+                         and not view["ready"] and self.get_view("remote") == view, "status.unreachable", start_us, view)
+            self.require(self.get_view("cancelled")["state"] == "cancelling", "api.cancel_state", self.get_view("cancelled"))
+        self.expect_cancelled("cancelled", 10)
+        self.expect_view("status.reachable", "remote", lambda view: view["ready"] and not view.get("host_unreachable_since"))
+
+    def expect_cancelled(self, task, timeout_s):
+        self.expect_view("api.cancel_state", task, lambda view: view["state"] == "cancelled", timeout_s)
+        answered_us = read_clock_us()
+        time.sleep(1)
+        self.require(self.list_executions(task)[-1].end_us <= answered_us, "P2.run_after_cancel", self.list_executions(task))
+
+    def check_unhealthy_processes(self):
+        self.submit_task("healthy")
+        self.submit_task("hanging", "hang", model="supervised", duration_s=10)
+        self.submit_task("loading", "load", model="supervised", duration_s=3)
+        cases = {"stopped": ("stop", "detector-s"), "closed": ("close_port", "detector-s"), "silent": ("close_port", "supervised")}
+        for task, (behavior, model) in cases.items():
+            self.submit_task(task, behavior, model=model)
+        tokens = {task: self.wait_until_ready(task)["fencing_token"] for task in ("healthy", *cases)}
+        for task in cases:
+            self.expect_view("status.not_ready", task, lambda view: not view["ready"] and view.get("not_ready_reason"), 6)
+        for task in ("silent", "stopped"):
+            self.expect_view("health.restart", task, lambda view: (view["fencing_token"] or 0) > tokens[task], 15)
+        self.expect_view("health.startup_timeout", "hanging", lambda view: view.get("failure_count") and view["state"] != "completed", 15)
+        self.expect_view("status.completed", "loading", lambda view: view["state"] == "completed", 15)
+        run = self.list_executions("loading")[-1]
+        self.require(run.end_us - run.start_us >= 11 * SECOND_US, "P3.completed_early", run)
+        for task, is_ready in (("healthy", True), ("closed", False)):
+            view = self.get_view(task)
+            self.require((view["fencing_token"], view["ready"]) == (tokens[task], is_ready), "health.needless_restart", view)
+
+    def check_broken_machine(self):
+        self.check_quarantine(range(SLOT_COUNT), {"quarantined": True})
+
+    def check_broken_slot(self):
+        self.check_quarantine([0], {"quarantined": False, "quarantined_slots": [0]})
+
+    def check_quarantine(self, slots, expected):
+        self.cluster.enable_broken_slots()
+        node = self.cluster.sites[ORIGIN][0]
+        self.cluster.set_broken_slots(node, slots)
+        self.submit_task("first", machine=0)
+        self.wait_until_ready("first")
+        wait_until(self.list_quarantined_machines, TIMEOUT_S)
+        machines = self.list_quarantined_machines()
+        self.require(len(machines) == 1 and (expected | {"site": ORIGIN, "index": 0}).items() <= machines[0].items(),
+                     "health.quarantine", expected, machines)
+        run_command(self.findings, 0, "quarantined", "status", *self.site_options)
+        # More tasks than the origin has slots.
+        for index in range(3 * SLOT_COUNT):
+            self.submit_task(f"new-{index}", duration_s=5)
+        for index in range(3 * SLOT_COUNT):
+            self.expect_view("status.completed", f"new-{index}", lambda view: view["state"] == "completed", 8)
+            self.require(not self.list_events(f"new-{index}", "failed"), "health.quarantine_ignored", self.get_view(f"new-{index}"))
+        self.cluster.set_broken_slots(node, [])
+        for index in range(20):
+            self.submit_task(f"trial-{index}", duration_s=6)
+            if wait_until(lambda: not self.list_quarantined_machines(), 3):
+                break
+        self.require(not self.list_quarantined_machines(), "health.quarantine_not_ended", self.list_quarantined_machines())
+
+    def check_broken_site(self):
+        """Every execution fails at the origin, which takes its tasks back after 8 s if it can."""
+        self.cluster.enable_broken_slots()
+        for node in self.cluster.sites[ORIGIN]:
+            self.cluster.set_broken_slots(node, range(SLOT_COUNT))
+        self.submit_task("task")
+        view = self.wait_until_ready("task")
+        time.sleep(25)
+        self.require(self.get_view("task")["fencing_token"] == view["fencing_token"], "health.sent_back",
+                     self.list_events("task", "placed", "failed"))
+
+    def check_crash_loops(self):
+        tasks = [f"crash-{index}" for index in range(6)]
+        for task in tasks:
+            self.submit_task(task, "crash")
+        for index in range(20):
+            self.submit_task(f"healthy-{index}", duration_s=6)
+            time.sleep(2)
+            before, site, after = self.list_views(), self.call_site("GET", "/v1/site"), self.list_views()
+            self.require(before != after or site["pending_task_count"] == sum(view["state"] == "pending" for view in after),
+                         "status.counts", site, after)
+            self.require(site.get("failing_task_count") == len(tasks), "status.counts", site)
+            self.require(not self.list_quarantined_machines(), "health.needless_quarantine", self.list_quarantined_machines())
+        for task in tasks:
+            failures = self.list_events(task, "failed")
+            self.require(failures and all("status 3" in event["detail"] for event in failures), "events.failure_missing", task, failures)
+        self.require(self.list_events("healthy-0", "ready"), "events.ready_missing")
+
+    def check_drain(self):
+        """Drains a machine whose tasks load for 8 s."""
+        tasks = [f"task-{index}" for index in range(SLOT_COUNT)]
+        for task in tasks:
+            self.submit_task(task, "load", machine=0)
+        for task in tasks:
+            self.wait_until_ready(task)
+        down_counts = []
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            drain = pool.submit(run_command, self.findings, 0, "", "drain", "--machine", 0, *self.site_options)
+            while not drain.done():
+                down_counts.append(sum(not view["ready"] for view in self.list_views()))
+                time.sleep(0.1)
+        drain.result()
+        views = self.list_views()
+        self.require(all(view["ready"] and (view["site"], view["machine"]) != (ORIGIN, 0) for view in views),
+                     "policy.drained_but_not_ready", views)
+        self.require(max(down_counts) <= len(tasks) / 2, "policy.drain_concurrency", max(down_counts))
+
+    def check_refusal_reasons(self):
+        options = [f"--{name.replace('_', '-')}={value}" for name, value in (TASK | {"model": "detectr-s"}).items() if name != "id"]
+        for extra in ((), ("--dry-run",), ("--json",), ("--json", "--dry-run"), ("--host", HOST)):
+            run_command(self.findings, 3, "detectr-s", "submit", "misspelled", *options, *extra, *self.site_options)
+        for district, index in itertools.product(("district-0", "district-1"), range(4)):
+            answer = self.submit_task(f"{district}-{index}", accelerator_slots=SLOT_COUNT, allowed_districts=[district])
+            self.require(answer.get("reason") == (None if index < 3 else "no_capacity"), "api.reason.no_capacity", answer)
+
+    def check_cooldown(self):
+        self.submit_task("task", host=HOST)
+        self.expect_view("policy.not_returned", "task", lambda view: (view["state"], view["site"]) == ("running", ORIGIN))
+        first, second = map(parse_time_us, self.list_events("task", "placed"))
+        self.require(second - first >= 0.99 * WATERMARKS["move_cooldown_s"] * SECOND_US, "policy.cooldown", second - first)
+
+    def check_shedding(self):
+        """Keeps the host over its watermark with tasks that cannot leave it."""
+        for index in range(3 * SLOT_COUNT - 2):
+            self.submit_task(f"fixed-{index}", site=HOST, allowed_districts=["district-1"])
+        for index in range(5):
+            self.submit_task(f"task-{index}", accelerator_slots=0, allowed_districts=["district-0", "district-1"])
+            time.sleep(1)
+            view, answer = self.call_site("GET", "/v1/site", site=HOST), self.call_site("POST", f"/v1/tasks/task-{index}/offload")
+            reasons = [candidate["reason"] for candidate in answer.get("candidates", ()) if candidate["site"] == HOST]
+            self.require(view["shedding"] and reasons == ["shedding"], "policy.shedding", view, answer)
+
+    def check_priority(self):
+        """A large task loses its host while small ones of a lower priority keep its origin full."""
+        generator, districts = random.Random(1), ["district-0", "district-1"]
+        self.submit_task("large", host=HOST, accelerator_slots=SLOT_COUNT, priority=9, allowed_districts=districts)
+        pending_times = []
+        for index in range(900):
+            self.submit_task(f"small-{index}", priority=0, duration_s=generator.uniform(2, 5), host=ORIGIN, allowed_districts=districts[:1])
+            for node in self.cluster.sites[HOST] if index == 50 else ():
+                node.send_signal(signal.SIGKILL)
+            view = self.get_view("large")
+            pending_times += [time.monotonic()] * (view["state"] == "pending")
+            if (view["state"], view["site"]) == ("running", ORIGIN):
+                break
+            time.sleep(0.05)
+        # The longest small task, and a retry.
+        self.require(view["site"] == ORIGIN and (not pending_times or pending_times[-1] - pending_times[0] < 7),
+                     "policy.priority", view, len(pending_times))
+        self.require(pending_times, "case.not_provoked", "the large task was never pending")
+
+
+# The policy of each case's sites.
+CASES = {"delayed_moves": {}, "unreachable_host": {}, "unhealthy_processes": {}, "broken_machine": {}, "broken_slot": {},
+         "broken_site": WATERMARKS, "crash_loops": {}, "drain": {}, "refusal_reasons": {}, "cooldown": WATERMARKS,
+         "shedding": WATERMARKS, "priority": {}}
+
+
+def check_cases(findings, directory, names):
+    for name in names:
+        case_directory = directory / name
+        case_directory.mkdir(parents=True)
+        sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **CASES[name],
+                  "machines": [{"count": 3, "accelerator_slots": SLOT_COUNT, "memory_mib": 16384}]}
+                 for index, site in enumerate((ORIGIN, HOST, WITNESS))]
+        links = [{"from": first["id"], "to": second["id"], "rtt_ms": 40} for first, second in itertools.combinations(sites, 2)]
+        (case_directory / "city.json").write_text(json.dumps({"name": name, "sites": sites, "links": links}))
+        with contextlib.ExitStack() as stack:
+            consumer_port, arguments = stack.enter_context(start_consumer(case_directory, SETTINGS_BY_MODEL))
+            cluster = stack.enter_context(start_cluster(case_directory / "city.json", case_directory / "cluster", "all", arguments))
+            getattr(CaseChecker(findings, cluster, consumer_port), f"check_{name}")()
