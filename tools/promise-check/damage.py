@@ -4,7 +4,8 @@ import itertools
 import multiprocessing
 
 from bench_checks import BenchRecord
-from feature_damages import EVENT_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES, RECOVERY_DAMAGES, SLOW_LINK_DAMAGES, SURGE_DAMAGES
+from feature_damages import (EVENT_DAMAGES, HEALTH_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES, RECOVERY_DAMAGES, SLOW_LINK_DAMAGES,
+                             STATUS_DAMAGES, SURGE_DAMAGES)
 from records import SECOND_US, Findings
 
 PARALLEL_CHECK_COUNT = 4
@@ -120,12 +121,13 @@ def list_damages(record):
     is_bench = isinstance(record, BenchRecord)
     damages = [(rule, damage) for damage, rule in (NODE_DAMAGES | (BENCH_DAMAGES if is_bench else SESSION_DAMAGES)).items()]
     if not is_bench:
-        damages += EVENT_DAMAGES.items()
+        damages += [*EVENT_DAMAGES.items(), *STATUS_DAMAGES.items()]
         features = {call["op"] for call in record.calls} | {fault["action"] for fault in record.faults}
         for feature, group in (("drain", POLICY_DAMAGES), ("dry_run", SURGE_DAMAGES), ("slow_link", SLOW_LINK_DAMAGES),
                                ("kill", RECOVERY_DAMAGES)):
             damages += group.items() if feature in features else ()
         damages += PROCESS_DAMAGES.items() if record.has_processes else ()
+        damages += HEALTH_DAMAGES.items() if record.summary["broken_slots"] else ()
     return damages
 
 

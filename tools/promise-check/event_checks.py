@@ -74,7 +74,7 @@ def check_answers(checker, task):
                             "events.start_missing", decision, events)
     placed_counts = collections.Counter(
         REQUEST_CAUSES[decision["op"]] for decision in decisions if decision["answer"]["outcome"] == "placed")
-    changes = [event for event in events if event["type"] != "refused"]
+    changes = [event for event in events if event["type"] in ("placed", "started", "resumed", "pending")]
     started_counts = collections.Counter(
         get_cause(event) for event, following in itertools.pairwise(changes)
         if (event["type"], following["type"]) == ("placed", "started") and event["site"] == following["site"])
@@ -91,8 +91,8 @@ def check_task_events(checker, task):
         checker.require(any(get_placement(vars(run)) == get_placement(event) for run in runs),
                         "events.start_without_execution", event, runs)
     # A cancel can overtake the start that follows an automatic move, and no event follows a task's end.
-    last_types = [event["type"] for event in events if event["type"] != "refused"][-2:]
-    for run in runs[:-1] if last_types == ["placed", "cancelled"] else runs:
+    last_types = [event["type"] for event in events if event["type"] != "refused"][-3:]
+    for run in runs[:-1] if last_types == ["placed", "cancelling", "cancelled"] else runs:
         if run.start_us < checker.record.summary["end_us"]:
             faults = checker.record.describe_faults(run.start_us, run.start_us + 2 * SECOND_US, (origin, run.site))
             checker.require(any(event["fencing_token"] == run.fencing_token for event in starts),
@@ -105,13 +105,11 @@ def check_final_views(checker):
     """Requires a client that only followed the stream to know what the final reads say."""
     for call in checker.successes["tasks"]:
         for view in call["answer"]["tasks"]:
-            changes = [event for event in checker.events[view["id"]] if event["type"] != "refused"]
-            if changes and parse_time_us(changes[-1]) >= checker.record.summary["end_us"]:
-                continue
-            last = changes[-1] if changes else {"type": None}
-            checker.require(last["type"] in ("started", "ready") and get_placement(last) == get_placement(view)
-                            and last.get("endpoint") == view.get("endpoint") if view["state"] == "running"
-                            else last["type"] == view["state"], "events.final_state", view, last)
+            starts = [event for event in checker.events[view["id"]]
+                      if event["type"] in ("started", "ready") and parse_time_us(event) <= call["answered_us"]]
+            if view["state"] == "running" and not (starts and parse_time_us(starts[-1]) >= checker.record.summary["end_us"]):
+                checker.require(starts and get_placement(starts[-1]) == get_placement(view)
+                                and starts[-1].get("endpoint") == view.get("endpoint"), "events.final_state", view, starts[-1:])
     expired_sites = {stream["site"] for stream in checker.record.streams for line in stream["lines"] if line["type"] == "gap"}
     checker.findings.figures["sites_with_signalled_gaps"] = sorted(expired_sites)
     for call in checker.successes["history"]:

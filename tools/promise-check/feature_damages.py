@@ -1,4 +1,4 @@
-"""Damages for the rules on events, policies and task processes. See damage.py."""
+"""Damages for the rules on events, statuses, policies and task processes. See damage.py."""
 
 import itertools
 
@@ -64,6 +64,20 @@ def backdate_faults(record):
                         for fault in select_rows(record.faults, action="kill")[-1:]]
 
 
+def drop_moves(record):
+    """Claims that offloads that were refused had been acknowledged."""
+    for answer in select_rows(select_answers(record, "offload"), outcome="refused"):
+        answer.update(outcome="placed", started=False, site="site-0")
+    for call in select_rows(record.calls, op="offload"):
+        call["sent_us"] = call["answered_us"] = record.summary["end_us"]
+
+
+def invent_partition(record):
+    interval = 0, record.summary["end_us"]
+    record.faults[:] = [{"action": "partition", "target": "site", "site": "site-0", "others": list(record.city.sites), "nodes": [],
+                         "disk": None, "recovered": True, "in_force_us": interval, "start_us": 0, "undone_us": interval[1], "end_us": interval[1]}]
+
+
 def delete_undrains(record):
     record.calls[:] = [call for call in record.calls if call["op"] != "undrain"]
 
@@ -94,7 +108,8 @@ EVENT_DAMAGES = {
     "events.token_order": lambda record: update_rows(select_events(record, type="started"), fencing_token=1),
     "events.after_end": repeat_events,
     "api.executed_twice": repeat_events,
-    "events.final_state": lambda record: delete_events(record, "completed"),
+    "events.final_state": lambda record: update_rows(select_events(record), endpoint="other"),
+    "events.change_without_event": lambda record: delete_events(record, "completed"),
     "events.history": lambda record: update_rows(select_answers(record, "history"), events=[], truncated=False),
     "events.refusal_list": lambda record: update_rows(select_answers(record, "refusals"), refusals=[], retained_since=None),
     "api.reason.unmeasured_candidate": lambda record: update_rows(
@@ -106,6 +121,24 @@ EVENT_DAMAGES = {
         itertools.chain(*(answer["results"] for answer in select_answers(record, "shed"))), outcome="unknown"),
     "P4.offload_to_same_site": repeat_events,
     "P3.completed_early": lambda record: update_rows(select_tasks(record), duration_s=3600),
+}
+STATUS_DAMAGES = {
+    "format.delayed_answer": lambda record: update_rows(select_rows(select_answers(record, "offload"), outcome="placed"), started=False),
+    "P3.move_dropped": drop_moves,
+    "api.cancel_state": lambda record: update_rows(select_answers(record, "cancel"), state="cancelling"),
+    "P2.running_after_end": lambda record: update_rows(select_rows(select_answers(record, "get"), state="running"), state="completed"),
+    "events.change_without_event": lambda record: update_rows(select_answers(record, "get"), ready=True),
+    "status.ready_without_work": lambda record: update_rows(select_rows(select_answers(record, "get"), state="running"),
+                                                            ready=True, fencing_token=1),
+    "status.needless_unreachable": lambda record: update_rows(select_answers(record, "get"), host_unreachable_since="2020-01-01T00:00:00Z"),
+    "status.unreachable_not_shown": invent_partition,
+    "status.counts": lambda record: update_rows(select_answers(record, "site"), pending_task_count=-1),
+}
+HEALTH_DAMAGES = {
+    "health.needless_quarantine": lambda record: record.summary.update(broken_slots=[]),
+    "health.quarantine": lambda record: delete_events(record, "quarantined"),
+    "health.not_moved": repeat_events,
+    "health.sent_back": lambda record: update_rows(select_events(record, type="failed"), time="2020-01-01T00:00:00Z"),
 }
 POLICY_DAMAGES = {
     "policy.reserve": lambda record: update_rows(record.city.sites.values(), reserved_fraction=0.7, reserved_priority=7),

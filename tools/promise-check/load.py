@@ -22,8 +22,11 @@ def describe_call(node, request, sent_us, status, answer):
 
 class LoadDriver:
     operation_weights = {"submit": 24, "offload": 26, "shed": 1, "cancel": 7, "get": 22, "site": 8, "holds": 12}
+    long_behaviors = ("plain", "ignore_sigterm", "exit_once", "complete", "fork")
     has_policies = False
     settle_s = 10
+    # (site, machine, slots) for each machine on which task.py fails.
+    broken_slots = ()
 
     def __init__(self, cluster, random, consumer_port=None):
         self.cluster, self.random, self.consumer_port = cluster, random, consumer_port
@@ -106,7 +109,7 @@ class LoadDriver:
             task = self._generate_task(site)
             if self.consumer_port:
                 # The other behaviors change a task's running time, which is checked for those that reach duration_s.
-                behaviors = ("plain", "ignore_sigterm", "exit_once", "complete", "fork") if task["duration_s"] == 3600 else ("plain", "fork")
+                behaviors = self.long_behaviors if task["duration_s"] == 3600 else ("plain", "fork")
                 task["parameters"] = f"{self.consumer_port} {self.random.choice(behaviors)}"
             request.update(task=task["id"], path="/v1/tasks", body=task)
             self.submissions.append(request)

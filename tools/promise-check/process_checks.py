@@ -36,8 +36,7 @@ def check_processes(checker, commits):
         for earlier, later in itertools.pairwise(sorted(slot_reports, key=lambda report: report["start_us"])):
             checker.require(earlier["end_us"] < later["start_us"], "P1.slot_shared", slot, earlier, later)
     for call in checker.successes["cancel"]:
-        # An answer that names a site says that the stop is not acknowledged.
-        for report in reports_by_task[call["task"]] if not call["answer"]["site"] else ():
+        for report in reports_by_task[call["task"]] if call["answer"]["state"] != "cancelling" else ():
             checker.require(report["end_us"] <= call["answered_us"], "P2.process_after_cancel", report, call)
     for call in checker.successes["tasks"]:
         for view in call["answer"]["tasks"]:

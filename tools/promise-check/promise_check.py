@@ -43,6 +43,8 @@ def parse_options():
     options = parser.parse_args()
     if options.command == "live" and (options.workload, options.executor) == ("flood", "process"):
         parser.error("--workload flood needs --executor simulated: it would start thousands of processes")
+    if options.command == "live" and (options.workload, options.executor) == ("failing", "simulated"):
+        parser.error("--workload failing needs --executor process")
     return options
 
 

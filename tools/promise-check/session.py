@@ -76,8 +76,8 @@ def run_session(options):
                                     if options.executor == "process" else (None, ()))
         cluster = stack.enter_context(
             start_cluster(directory / "city.json", directory / "cluster", options.processes_per_site, arguments))
-        stack.enter_context(follow_events(cluster, directory))
         driver = driver_class(cluster, random.Random(f"load-{options.seed}"), consumer_port)
+        stack.enter_context(follow_events(cluster, directory))
         injector = FaultInjector(cluster, random.Random(f"faults-{options.seed}"), options.faults)
         stopped = threading.Event()
         try:
@@ -103,7 +103,8 @@ def run_session(options):
             time.sleep(0.5)
             exited_nodes = [[node.site, node.index] for node in cluster.nodes if not node.is_alive()]
             (directory / "session.json").write_text(
-                json.dumps({"end_us": end_us, "exited_nodes": exited_nodes, "executor": options.executor}))
+                json.dumps({"end_us": end_us, "exited_nodes": exited_nodes, "executor": options.executor,
+                            "broken_slots": driver.broken_slots}))
             write_json_lines(directory / "stalls.jsonl", stalls.result())
         finally:
             write_json_lines(directory / "calls.jsonl", sorted(driver.calls, key=lambda call: call["sent_us"]))

@@ -3,18 +3,21 @@
 import collections
 import itertools
 import json
+import math
 
 import node_checks
 from city import RESOURCES, City
 from conflict_checks import INEFFECTIVE_STATUSES, check_conflicts
 from event_checks import REQUEST_CAUSES, check_events, get_cause, parse_time_us
+from health_checks import check_health
 from policy_checks import check_policies
 from process_checks import check_processes
 from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles, group_by,
                      read_directory, read_json_lines)
 from recovery_checks import check_recoveries
+from status_checks import check_statuses
 
-ANSWER_KEYS = {"placed": {"started", "site", "machine", "fencing_token", "rtt_ms", "round_count"},
+ANSWER_KEYS = {"placed": {"started", "site", "machine", "rtt_ms", "round_count"},
                "refused": {"reason", "candidates"}, "unknown": set()}
 REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "no_forwarding_uplink", "task_ended",
                    "task_busy", "overloaded", "site_unreachable"}
@@ -116,7 +119,7 @@ class SessionChecker:
         self.calls_by_key = group_by((call for call in record.calls if "key" in call), lambda call: call["key"])
         self.successes = group_by((call for call in record.calls if call["status"] == 200), lambda call: call["op"])
         self.decisions = group_by(self._collect_decisions(), lambda decision: decision["task"])
-        self.events = group_by(itertools.chain(*map(record.get_events, record.city.sites)), lambda event: event["task"])
+        self.events = group_by(itertools.chain(*map(record.get_events, record.city.sites)), lambda event: event.get("task"))
 
     def check_all(self):
         record, findings = self.record, self.findings
@@ -129,6 +132,8 @@ class SessionChecker:
         check_events(self)
         check_policies(self, usage)
         check_conflicts(self)
+        check_statuses(self)
+        check_health(self)
         if record.has_processes:
             check_processes(self, commits)
         self._check_nodes()
@@ -233,6 +238,8 @@ class SessionChecker:
         faults = self.record.describe_faults(decision["sent_us"], decision["answered_us"], (task["site"], answer["site"]))
         if not answer["started"]:
             self.require(faults, "P3.not_started_without_fault", decision)
+            self.require(answer.get("delay") == "fault" and not answer.keys() & {"fencing_token", "endpoint"},
+                         "format.delayed_answer", decision)
             return
         placement = answer["site"], answer["machine"], answer["fencing_token"]
         # A recall of a task that is already at its origin names the running execution.
@@ -293,7 +300,9 @@ class SessionChecker:
                 faults = self.record.describe_faults(earlier.end_us, later.start_us, self.record.city.machines)
                 is_automatic = any(event["type"] == "placed" and get_cause(event) not in REQUEST_CAUSES.values()
                                    and event["site"] == later.site and earlier.start_us <= parse_time_us(event) <= later.start_us
-                                   for event in self.events[task_id]) and "high_watermark" in self.record.city.sites[earlier.site]
+                                   for event in self.events[task_id]) and (
+                    "high_watermark" in self.record.city.sites[earlier.site]
+                    or any(event["type"] == "failed" for event in self.events[task_id]))
                 self.require(earlier.site == later.site or faults or is_automatic, "P4.unacknowledged_move", earlier, later)
 
     def _check_slow_links(self):
@@ -315,22 +324,21 @@ class SessionChecker:
             observations = [call for call in calls if call["status"] == 200] + [
                 decision for decision in self.decisions[task] if decision["answer"]["outcome"] == "placed"]
             for earlier, call in itertools.product(observations, calls):
-                if earlier["answered_us"] >= call["sent_us"] or earlier["answer"].get("state") == "pending":
+                if earlier["answered_us"] >= call["sent_us"]:
                     continue
                 before, after = earlier["answer"], call["answer"]
                 if not self.require(call["status"] == 200, "P3.read_lost_task", earlier, call):
                     continue
                 if before.get("state") in ENDED_STATES:
                     self.require(after["state"] == before["state"], "api.ended_state_changed", earlier, call)
+                elif before.get("state") == "cancelling":
+                    self.require(after["state"] in ("cancelling", "cancelled"), "api.ended_state_changed", earlier, call)
                 elif after["state"] == "running":
-                    self.require(after["fencing_token"] >= before["fencing_token"], "api.stale_read", earlier, call)
+                    self.require(after["fencing_token"] >= (before.get("fencing_token") or 0), "api.stale_read", earlier, call)
         for call in self.successes["cancel"]:
-            self.require(call["answer"]["state"] in ENDED_STATES, "api.cancel_state", call)
-            for run in self.executions[call["task"]]:
-                faults = self.record.describe_faults(call["sent_us"], call["answered_us"], (call["site"], run.site))
-                self.require(run.end_us <= call["answered_us"], "P2.run_after_cancel",
-                             f"excess_us={run.end_us - call['answered_us']}", faults, run, call,
-                             excuse=faults and call["answer"]["site"] and "fault in force, and the answer names the host")
+            view = call["answer"]
+            faults = self.record.describe_faults(call["sent_us"], call["answered_us"], (call["site"], view["site"]))
+            self.require(view["state"] in ENDED_STATES or view["state"] == "cancelling" and faults, "api.cancel_state", call)
 
     def _check_capacity_views(self):
         for call in self.successes["site"]:
@@ -362,7 +370,11 @@ class SessionChecker:
             else:
                 self.require(all(run.end_us <= call["answered_us"] or view["state"] == "pending" for run in runs),
                              "P2.running_after_end", view, runs)
-            self.require(view["state"] != "pending" or not usage.has_room(task), "P3.pending_despite_room", view, runs)
+            self.require(view["state"] != "pending" or task.get("parameters", "").endswith("crash") or not usage.has_room(task),
+                         "P3.pending_despite_room", view, runs)
+            self.require(view["state"] != "cancelling", "api.cancel_state", view, runs)
+            if view["state"] in ("running", "pending"):
+                self._check_delayed_move(task, view, usage)
             self.require(view["state"] != "cancelled" or task_id in cancelled, "P3.spurious_cancel", view)
             if view["state"] == "completed":
                 run_time_s = sum((run.stop_us or run.end_us) - run.start_us for run in runs) / SECOND_US
@@ -375,6 +387,23 @@ class SessionChecker:
                     self.require(run_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
         self._check_final_capacity(call["site"], call["node"])
 
+    def _check_delayed_move(self, task, view, usage):
+        """Requires the last move that was acknowledged to have started, or to be shown as delayed while no site has room."""
+        moves = [decision for decision in self.decisions[task["id"]]
+                 if decision["op"] != "submit" and decision["answer"]["outcome"] == "placed"]
+        move = max(moves, key=lambda decision: decision["answered_us"], default=None)
+        if not move or move["answer"]["started"]:
+            return
+        city, runs = self.record.city, self.executions[task["id"]]
+        source = next((event["move"].get("from_site") for event in reversed(self.events[task["id"]]) if event["type"] == "placed"
+                       and event["site"] == move["answer"]["site"] and parse_time_us(event) <= move["answered_us"]), None)
+        destinations = [task["site"]] if move["op"] == "recall" else [site for site in city.sites if site != source]
+        is_complete = any(run.site in destinations and run.start_us >= move["sent_us"] for run in runs)
+        # Half the limit leaves room for any measurement margin, and no site sheds under its low watermark.
+        has_room = any(sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2
+                       and usage.fits_site(task, site, city.sites[site].get("low_watermark", 1)) for site in destinations)
+        self.require(is_complete or view["delay"] == "fault" and not has_room, "P3.move_dropped", move, view, runs)
+
     def _check_final_capacity(self, site, node):
         for call in self.successes["site"]:
             if (call["phase"], call["site"], call["node"]) != ("final", site, node):
@@ -382,8 +411,13 @@ class SessionChecker:
             # An upper bound: it includes executions that ended in the last second, whose release may be in flight.
             expected = collections.Counter()
             for task_id, task in self.tasks.items():
-                for run in self.executions[task_id]:
-                    if run.start_us <= call["answered_us"] + SECOND_US and call["sent_us"] - SECOND_US <= run.end_us:
+                runs = self.executions[task_id]
+                # A failing task keeps its capacity between its executions.
+                is_failing = task.get("parameters", "").endswith("crash") and not any(
+                    event["type"] == "cancelled" for event in self.events[task_id])
+                for run, following in itertools.zip_longest(runs, runs[1:]):
+                    end_us = (following.start_us if following else math.inf) if is_failing else run.end_us
+                    if run.start_us <= call["answered_us"] + SECOND_US and call["sent_us"] - SECOND_US <= end_us:
                         if run.site == site:
                             expected.update({resource: task[resource] for resource in RESOURCES})
                         elif task["site"] == site:

@@ -17,7 +17,7 @@ from session import start_consumer
 ORIGIN, HOST, WITNESS = "site-0", "site-1", "site-2"
 SLOT_COUNT = 4
 TIMEOUT_S = 30
-SETTINGS_BY_MODEL = {"detector-s": {}, "supervised": {"startup_timeout_s": 12, "heartbeat_timeout_s": 3}}
+SETTINGS_BY_MODEL = {"detector-s": {}, "unsupervised": {}, "supervised": {"startup_timeout_s": 12, "heartbeat_timeout_s": 3}}
 WATERMARKS = {"high_watermark": 0.7, "low_watermark": 0.5, "move_cooldown_s": 8}
 
 
@@ -200,6 +200,23 @@ class CaseChecker:
             self.require(failures and all("status 3" in event["detail"] for event in failures), "events.failure_missing", task, failures)
         self.require(self.list_events("healthy-0", "ready"), "events.ready_missing")
 
+    def check_shared_outage(self):
+        """Every task fails everywhere for a few seconds, as when a service that they all need restarts."""
+        self.cluster.enable_broken_slots()
+        for node in self.cluster.nodes:
+            self.cluster.set_broken_slots(node, range(SLOT_COUNT))
+        for index, site in itertools.product(range(8), self.cluster.sites):
+            self.submit_task(f"task-{index}", site=site)
+        time.sleep(3)
+        for node in self.cluster.nodes:
+            self.cluster.set_broken_slots(node, [])
+        for index in range(8):
+            self.wait_until_ready(f"task-{index}")
+        time.sleep(15)
+        self.require(not self.list_quarantined_machines(), "health.needless_quarantine", self.list_quarantined_machines())
+        for index, site in itertools.product(range(4), self.cluster.sites):
+            self.expect_placed(f"new-{index}", site=site)
+
     def check_drain(self):
         """Drains a machine whose tasks load for 8 s."""
         tasks = [f"task-{index}" for index in range(SLOT_COUNT)]
@@ -218,6 +235,17 @@ class CaseChecker:
         self.require(all(view["ready"] and (view["site"], view["machine"]) != (ORIGIN, 0) for view in views),
                      "policy.drained_but_not_ready", views)
         self.require(max(down_counts) <= len(tasks) / 2, "policy.drain_concurrency", max(down_counts))
+
+    def check_site_drain(self):
+        """Drains a site with tasks of its own and of another origin that load for 8 s, and one that never reports readiness."""
+        self.submit_task("silent", "hang", model="unsupervised")
+        for site in (ORIGIN, HOST):
+            self.submit_task("loading", "load", site=site, host=ORIGIN)
+        self.wait_until_ready("loading")
+        time.sleep(1)
+        run_command(self.findings, 0, "", "drain", *self.site_options)
+        views = [self.call_site("GET", "/v1/tasks/loading", site=site) for site in (ORIGIN, HOST)]
+        self.require(all(view["ready"] and view["site"] != ORIGIN for view in views), "policy.drained_but_not_ready", views)
 
     def check_refusal_reasons(self):
         options = [f"--{name.replace('_', '-')}={value}" for name, value in (TASK | {"model": "detectr-s"}).items() if name != "id"]
@@ -263,11 +291,47 @@ class CaseChecker:
                      "policy.priority", view, len(pending_times))
         self.require(pending_times, "case.not_provoked", "the large task was never pending")
 
+    def submit_small_tasks(self, task_count, tasks_per_second, **fields):
+        def submit_small_task(index):
+            time.sleep(max(0, start + index / tasks_per_second - time.monotonic()))
+            return self.submit_task(f"small-{index}", **{"accelerator_slots": 0, "memory_mib": 1, "uplink_mbps": 0} | fields)
+
+        start = time.monotonic()
+        with concurrent.futures.ThreadPoolExecutor(32) as pool:
+            refusals = [answer for answer in pool.map(submit_small_task, range(task_count)) if answer["outcome"] != "placed"]
+        self.require(not refusals, "limits.blocked", len(refusals), *refusals[:1])
+
+    def check_stored_refusals(self):
+        """Repeats a shed of 3,000 tasks that fit nowhere else every 2 s for 90 s."""
+        self.submit_small_tasks(3000, 500)
+        for site, index in itertools.product((HOST, WITNESS), range(3)):
+            self.submit_task(f"large-{index}", site=site, memory_mib=16384)
+        for index in range(45):
+            start = time.monotonic()
+            status, answer, _ = self.cluster.sites[ORIGIN][0].send_request(
+                "POST", "/v1/shed", {"task_count": 3000}, {"Idempotency-Key": f"shed-{index}"})
+            self.require(status == 200 and {result["outcome"] for result in answer["results"]} == {"refused"}, "limits.blocked", index, answer)
+            time.sleep(max(0, start + 2 - time.monotonic()))
+        for arguments in (("cancel", "small-0"), ("drain", "--machine", 2, "--detach")):
+            run_command(self.findings, 0, "", *arguments, *self.site_options)
+        run_command(self.findings, 3, "no_capacity", "offload", "small-1", "--json", *self.site_options)
+        self.expect_placed("camera")
+
+    def check_ended_tasks(self):
+        self.submit_small_tasks(24000, 300, duration_s=0.2, parameters="x" * 1024)
+        self.expect_placed("camera", priority=9)
+
+    def expect_placed(self, task, **fields):
+        answer = self.submit_task(task, **fields)
+        self.require(answer["outcome"] == "placed", "limits.blocked", answer)
+
 
 # The policy of each case's sites.
 CASES = {"delayed_moves": {}, "unreachable_host": {}, "unhealthy_processes": {}, "broken_machine": {}, "broken_slot": {},
-         "broken_site": WATERMARKS, "crash_loops": {}, "drain": {}, "refusal_reasons": {}, "cooldown": WATERMARKS,
-         "shedding": WATERMARKS, "priority": {}}
+         "broken_site": WATERMARKS, "crash_loops": {}, "shared_outage": {}, "drain": {}, "site_drain": {}, "refusal_reasons": {},
+         "cooldown": WATERMARKS, "shedding": WATERMARKS, "priority": {}, "stored_refusals": {}, "ended_tasks": {}}
+# They would start thousands of processes.
+SIMULATED_CASES = ("stored_refusals", "ended_tasks")
 
 
 def check_cases(findings, directory, names):
@@ -280,6 +344,7 @@ def check_cases(findings, directory, names):
         links = [{"from": first["id"], "to": second["id"], "rtt_ms": 40} for first, second in itertools.combinations(sites, 2)]
         (case_directory / "city.json").write_text(json.dumps({"name": name, "sites": sites, "links": links}))
         with contextlib.ExitStack() as stack:
-            consumer_port, arguments = stack.enter_context(start_consumer(case_directory, SETTINGS_BY_MODEL))
+            consumer_port, arguments = ((None, ()) if name in SIMULATED_CASES
+                                        else stack.enter_context(start_consumer(case_directory, SETTINGS_BY_MODEL)))
             cluster = stack.enter_context(start_cluster(case_directory / "city.json", case_directory / "cluster", "all", arguments))
             getattr(CaseChecker(findings, cluster, consumer_port), f"check_{name}")()

@@ -67,6 +67,21 @@ class PolicyDriver(LoadDriver):
         return task
 
 
+class FailingDriver(LoadDriver):
+    """Breaks one node's machines at the first site and a slot of one node's at the second, and adds tasks that fail everywhere."""
+
+    long_behaviors = (*LoadDriver.long_behaviors, "crash")
+    settle_s = 20
+
+    def __init__(self, cluster, random, consumer_port):
+        super().__init__(cluster, random, consumer_port)
+        cluster.enable_broken_slots()
+        self.broken_slots = []
+        for nodes, slots in zip(cluster.sites.values(), (list(range(12)), [0])):
+            cluster.set_broken_slots(nodes[0], slots)
+            self.broken_slots += [(nodes[0].site, machine, slots) for machine in nodes[0].entry["machines"]]
+
+
 class FloodDriver(LoadDriver):
     """Adds floods of small tasks at one origin. Each key goes to two nodes, and is retried until its answer is definite."""
 
@@ -154,4 +169,4 @@ async def post_request(node, request):
         writer.close()
 
 
-WORKLOADS = {"requests": LoadDriver, "policy": PolicyDriver, "flood": FloodDriver, "surge": SurgeDriver}
+WORKLOADS = {"requests": LoadDriver, "policy": PolicyDriver, "failing": FailingDriver, "flood": FloodDriver, "surge": SurgeDriver}
