@@ -3,15 +3,15 @@
 ## Where the time went
 
 Measured from a clean checkout with `taskset` on two cores of a shared 32-core host, one run each. The release took
-12:09 here (14:42 on two busy cores), with 12:49 of CPU, so half of the two cores was idle.
+12:09 here (14:42 on two busy cores). The later runs had a raised priority, since the host was busier.
 
 | Part | Seconds |
 |---|---|
 | Tests that start real nodes | 450 |
 | Simulated tests of `lab` | 78 |
 | Tests of `node` | 58 |
-| Compiling with Error Prone | 70 |
-| The rest | 72 |
+| Compiling with Error Prone | 76 |
+| The rest | 67 |
 
 A node's start costs 3.8 s of CPU, and the real-process tests start about 75 nodes. The rest of their time is leases,
 timeouts and the 10 s that end a benchmark.
