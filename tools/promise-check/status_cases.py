@@ -99,7 +99,7 @@ class CaseChecker:
             self.wait_until_ready(task)
         with self.partition_origin(HOST):
             self.call_site("DELETE", "/v1/tasks/relayed")
-            self.expect_cancelled("relayed", 3)
+            self.expect_stopped("relayed", "cancelled", 3)
         time.sleep(5)
         self.wait_until_ready("remote")
         with self.partition_origin(HOST, WITNESS):
@@ -113,14 +113,23 @@ class CaseChecker:
             self.require(since and abs(parse_time_us({"time": since}) - start_us) < 3 * SECOND_US
                          and not view["ready"] and self.get_view("remote") == view, "status.unreachable", start_us, view)
             self.require(self.get_view("cancelled")["state"] == "cancelling", "api.cancel_state", self.get_view("cancelled"))
-        self.expect_cancelled("cancelled", 10)
+        self.expect_stopped("cancelled", "cancelled", 10)
         self.expect_view("status.reachable", "remote", lambda view: view["ready"] and not view.get("host_unreachable_since"))
 
-    def expect_cancelled(self, task, timeout_s):
-        self.expect_view("api.cancel_state", task, lambda view: view["state"] == "cancelled", timeout_s)
+    def check_late_completion(self):
+        """A task completes at a host that is cut off, which returns while the task runs again at its origin."""
+        self.submit_task("task", "ignore_sigterm", host=HOST, duration_s=2.2, allowed_districts=["district-0", "district-1"])
+        with self.cluster.apply_link_fault("partitions", {"sites": [HOST], "others": [ORIGIN, WITNESS], "one_way": False}):
+            self.expect_view("recovery.host_site_loss", "task", lambda view: view["ready"] and view["site"] == ORIGIN)
+        self.expect_stopped("task", "completed", 10)
+        self.require(self.list_executions("task")[0].stop_reason == "completed", "case.not_provoked", self.list_executions("task"))
+
+    def expect_stopped(self, task, state, timeout_s):
+        self.expect_view(f"status.{state}", task, lambda view: view["state"] == state, timeout_s)
         answered_us = read_clock_us()
         time.sleep(1)
-        self.require(self.list_executions(task)[-1].end_us <= answered_us, "P2.run_after_cancel", self.list_executions(task))
+        runs = self.list_executions(task)
+        self.require(runs[-1].end_us <= answered_us, "P2.running_after_end", f"excess_us={runs[-1].end_us - answered_us}", runs)
 
     def check_unhealthy_processes(self):
         self.submit_task("healthy")
@@ -273,23 +282,27 @@ class CaseChecker:
             self.require(view["shedding"] and reasons == ["shedding"], "policy.shedding", view, answer)
 
     def check_priority(self):
-        """A large task loses its host while small ones of a lower priority keep its origin full."""
-        generator, districts = random.Random(1), ["district-0", "district-1"]
-        self.submit_task("large", host=HOST, accelerator_slots=SLOT_COUNT, priority=9, allowed_districts=districts)
-        pending_times = []
+        self.check_claim(ORIGIN, "district-0")
+
+    def check_remote_priority(self):
+        self.check_claim(WITNESS, "district-2")
+
+    def check_claim(self, site, district):
+        """A large task loses its host while small ones of a lower priority keep its only other site full."""
+        generator, pending_times = random.Random(1), []
+        self.submit_task("large", host=HOST, accelerator_slots=SLOT_COUNT, priority=9, allowed_districts=[district, "district-1"])
         for index in range(900):
-            self.submit_task(f"small-{index}", priority=0, duration_s=generator.uniform(2, 5), host=ORIGIN, allowed_districts=districts[:1])
+            self.submit_task(f"small-{index}", site=site, priority=0, duration_s=generator.uniform(2, 5), allowed_districts=[district])
             for node in self.cluster.sites[HOST] if index == 50 else ():
                 node.send_signal(signal.SIGKILL)
             view = self.get_view("large")
             pending_times += [time.monotonic()] * (view["state"] == "pending")
-            if (view["state"], view["site"]) == ("running", ORIGIN):
+            if (view["state"], view["site"]) == ("running", site):
                 break
             time.sleep(0.05)
-        # The longest small task, and a retry.
-        self.require(view["site"] == ORIGIN and (not pending_times or pending_times[-1] - pending_times[0] < 7),
-                     "policy.priority", view, len(pending_times))
-        self.require(pending_times, "case.not_provoked", "the large task was never pending")
+        if self.require(pending_times, "case.not_provoked", "the large task was never pending"):
+            # The longest small task, and a retry.
+            self.require(view["site"] == site and pending_times[-1] - pending_times[0] < 7, "policy.priority", view, len(pending_times))
 
     def submit_small_tasks(self, task_count, tasks_per_second, **fields):
         def submit_small_task(index):
@@ -312,10 +325,10 @@ class CaseChecker:
                 "POST", "/v1/shed", {"task_count": 3000}, {"Idempotency-Key": f"shed-{index}"})
             self.require(status == 200 and {result["outcome"] for result in answer["results"]} == {"refused"}, "limits.blocked", index, answer)
             time.sleep(max(0, start + 2 - time.monotonic()))
+        self.expect_placed("camera")
         for arguments in (("cancel", "small-0"), ("drain", "--machine", 2, "--detach")):
             run_command(self.findings, 0, "", *arguments, *self.site_options)
         run_command(self.findings, 3, "no_capacity", "offload", "small-1", "--json", *self.site_options)
-        self.expect_placed("camera")
 
     def check_ended_tasks(self):
         self.submit_small_tasks(24000, 300, duration_s=0.2, parameters="x" * 1024)
@@ -326,10 +339,10 @@ class CaseChecker:
         self.require(answer["outcome"] == "placed", "limits.blocked", answer)
 
 
-# The policy of each case's sites.
-CASES = {"delayed_moves": {}, "unreachable_host": {}, "unhealthy_processes": {}, "broken_machine": {}, "broken_slot": {},
-         "broken_site": WATERMARKS, "crash_loops": {}, "shared_outage": {}, "drain": {}, "site_drain": {}, "refusal_reasons": {},
-         "cooldown": WATERMARKS, "shedding": WATERMARKS, "priority": {}, "stored_refusals": {}, "ended_tasks": {}}
+CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "broken_machine", "broken_slot",
+         "broken_site", "crash_loops", "shared_outage", "drain", "site_drain", "refusal_reasons", "cooldown", "shedding",
+         "priority", "remote_priority", "stored_refusals", "ended_tasks")
+WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")
 
@@ -338,7 +351,7 @@ def check_cases(findings, directory, names):
     for name in names:
         case_directory = directory / name
         case_directory.mkdir(parents=True)
-        sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **CASES[name],
+        sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **(WATERMARKS if name in WATERMARK_CASES else {}),
                   "machines": [{"count": 3, "accelerator_slots": SLOT_COUNT, "memory_mib": 16384}]}
                  for index, site in enumerate((ORIGIN, HOST, WITNESS))]
         links = [{"from": first["id"], "to": second["id"], "rtt_ms": 40} for first, second in itertools.combinations(sites, 2)]
