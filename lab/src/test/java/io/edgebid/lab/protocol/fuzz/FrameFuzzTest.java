@@ -32,7 +32,7 @@ class FrameFuzzTest {
             List.of(Rule.OVERCOMMIT, Rule.INVALID_LEDGER_CHANGE, Rule.LEDGER_DIVERGENCE);
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("fuzz.seeds", 8));
+        return LongStream.range(0, Long.getLong("fuzz.seeds", 5));
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol.fuzz;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -15,6 +16,7 @@ import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -40,6 +42,11 @@ final class FuzzWorkload {
             builder.setPolicy(new NegotiationPolicy(NegotiationPolicy.Addressing.SPLIT, 1, 2, -1, 8, true));
         }
         city = builder.startCity();
+        Fault crash = new Fault(Fault.NEVER, Timing.fromMillis(100));
+        for (SimulatedNode node : city.getSimulation().listNodes()) {
+            boolean broken = random.nextInt(5) == 0;
+            node.getProcessModel().setFaults((_, _) -> broken || random.nextInt(20) == 0 ? crash : Fault.NONE);
+        }
     }
 
     CityFixture getCity() {
