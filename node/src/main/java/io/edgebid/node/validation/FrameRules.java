@@ -129,6 +129,7 @@ final class FrameRules {
             entry(".machines", Site.MAX_MACHINE_COUNT),
             entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),
             entry(".locations", 16),
+            entry("FailureLocation.slots", 32),
             entry(".announcements", FRAME_BOUNDED),
             entry(".arrived_hold_ids", FRAME_BOUNDED),
             entry(".departures", FRAME_BOUNDED),
