@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.runInProcess;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.edgebid.install.FileTrees;
 import io.edgebid.install.Inventory.Member;
 import io.edgebid.install.RotatingSecret;
 import io.edgebid.node.config.NodeConfig;
+import io.edgebid.node.config.TokenFile.Role;
 import io.edgebid.node.tls.CertificateAuthority;
 import java.io.IOException;
 import java.net.URI;
@@ -64,6 +66,12 @@ class CityMaintenanceTest {
                 () -> city.runCityCommand(1, "status --site a").contains("restart_required"));
         node.destroyForcibly().waitFor();
 
+        String config = Files.readString(city.getConfigFile(0));
+        Files.writeString(city.getConfigFile(0), config.replace("/data/a.0", "/edited/a.0"));
+        assertThat(city.expectRefusedStart(0)).contains("this node's data is in " + directory.resolve("data/a.0"));
+
+        // As after an upgrade, the node has not recorded its data directory.
+        Files.delete(city.getConfigFile(0).resolveSibling("a.0.data-directory"));
         editInventory("/data\n", "/moved\n");
         assertThat(city.runInit(2, "")).contains("data_directory has changed");
         city.runInit(0, "--force");
@@ -119,6 +127,30 @@ class CityMaintenanceTest {
         city.runCityCommand(0, "status --site a --wait 60");
     }
 
+    @Test
+    @Tag("slow")
+    void nodeThatNoClientCanVerifyAnyMoreIsRenewedWithoutARestart() throws Exception {
+        city = new RunningCity(directory, 1, "0.0.0.0");
+        startFirstNode();
+
+        issueCertificates(createIssuer(Instant.now().plusSeconds(8)));
+        waitUntil(
+                "the certificate has expired",
+                () -> city.readState().findEarliestExpiry().plusSeconds(1).isBefore(Instant.now()));
+
+        assertThat(city.runCityCommand(1, "status --site a")).containsPattern("a.0 .* expired ");
+        assertThat(runInProcess(
+                        1,
+                        "status",
+                        "--dir",
+                        city.files.getClientDirectory(Role.READ_ONLY).toString(),
+                        "--site",
+                        "a"))
+                .contains("expired");
+        city.runCityCommand(0, "rotate certificates activate");
+        city.runCityCommand(0, "status --site a --wait 60");
+    }
+
     private Process startFirstNode() throws IOException {
         Process node = city.startNode(0);
         city.runCityCommand(0, "status --site a --wait 120");
@@ -159,7 +191,8 @@ class CityMaintenanceTest {
                                 state.inventory(),
                                 new RotatingSecret<>(authority.getCredential(), null, null),
                                 state.tokens(),
-                                machines));
+                                machines,
+                                null));
     }
 
     private void editInventory(String pattern, String replacement) throws IOException {

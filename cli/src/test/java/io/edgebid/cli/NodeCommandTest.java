@@ -94,6 +94,7 @@ class NodeCommandTest {
                             site,
                             0,
                             "../data",
+                            null,
                             "directory.json",
                             "token",
                             tls,

@@ -156,7 +156,12 @@ public record CityDirectory(Path root) {
     private void writeMachine(CityState state, Member member) throws IOException {
         Path directory = getMachineDirectory(member);
         NodeFiles.Options options = new NodeFiles.Options(
-                member.getDataDirectory().toString(), null, null, null, member.findProcessExecutor());
+                member.getDataDirectory().toString(),
+                state.findPreviousDataDirectories(member),
+                null,
+                null,
+                null,
+                member.findProcessExecutor());
         new NodeFiles(directory, directory)
                 .writeNode(member.getId(), member.machine().toAddress(), state.getCredential(member), options);
         List<TokenFile.Entry> tokens = state.getTokens(member.site().id()).listAccepted().stream()

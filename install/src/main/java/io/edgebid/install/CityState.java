@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokens by site id
  * @param machines by {@code SITE.INDEX}; a removed machine stays, so that a reused index gets a higher generation
+ * @param previousDataDirectories the earlier values of {@code data_directory}; null if there are none
  */
 public record CityState(
         int version,
         Inventory inventory,
         RotatingSecret<Credential> authority,
         Map<String, RotatingSecret<SiteTokens>> tokens,
-        Map<String, MachineState> machines) {
+        Map<String, MachineState> machines,
+        @Nullable List<String> previousDataDirectories) {
     static final int VERSION = 1;
 
     /** One token for each role. */
@@ -88,20 +91,32 @@ public record CityState(
                         inventory,
                         RotatingSecret.of(CertificateAuthority.generate().getCredential()),
                         Map.of(),
-                        Map.of())
+                        Map.of(),
+                        null)
                 .issueMissingSecrets();
     }
 
     /** Keeps every secret, except those of the {@code revoked} machines and of removed sites. */
     CityState applyInventory(Inventory newInventory, Set<String> revoked) {
-        CityState state = new CityState(VERSION, newInventory, authority, tokens, machines);
+        List<String> previous = Stream.concat(
+                        Stream.ofNullable(previousDataDirectories).flatMap(List::stream),
+                        Stream.of(inventory.getDataRoot().toString()))
+                .filter(path -> !path.equals(newInventory.getDataRoot().toString()))
+                .toList();
+        CityState state =
+                new CityState(VERSION, newInventory, authority, tokens, machines, previous.isEmpty() ? null : previous);
         state.machines.replaceAll((name, machine) -> revoked.contains(name) ? machine.revokeCertificates() : machine);
         return state.issueMissingSecrets();
     }
 
     public CityState rotateAuthority(Stage stage) {
         CityState state = new CityState(
-                VERSION, inventory, authority.advanceTo(stage, this::generateNextAuthority), tokens, machines);
+                VERSION,
+                inventory,
+                authority.advanceTo(stage, this::generateNextAuthority),
+                tokens,
+                machines,
+                previousDataDirectories);
         if (!state.authority.active().equals(authority.active())) {
             state.machines.replaceAll(
                     (_, machine) -> new MachineState(machine.generation, machine.minGeneration, null));
@@ -110,7 +125,7 @@ public record CityState(
     }
 
     public CityState rotateCertificates(Stage stage, Predicate<String> isSiteSelected) {
-        CityState state = new CityState(VERSION, inventory, authority, tokens, machines);
+        CityState state = new CityState(VERSION, inventory, authority, tokens, machines, previousDataDirectories);
         for (Member member : inventory.listMembers()) {
             if (isSiteSelected.test(member.site().id())) {
                 state.machines.put(member.getName(), getMachine(member).advanceTo(stage));
@@ -120,7 +135,7 @@ public record CityState(
     }
 
     public CityState rotateTokens(Stage stage, Predicate<String> isSiteSelected) {
-        CityState state = new CityState(VERSION, inventory, authority, tokens, machines);
+        CityState state = new CityState(VERSION, inventory, authority, tokens, machines, previousDataDirectories);
         state.tokens.replaceAll(
                 (site, secret) -> isSiteSelected.test(site) ? secret.advanceTo(stage, SiteTokens::generate) : secret);
         return state;
@@ -173,6 +188,16 @@ public record CityState(
                 .orElseThrow();
     }
 
+    /** Returns where the machine's data may still be, or null if {@code data_directory} has never changed. */
+    @Nullable
+    List<String> findPreviousDataDirectories(Member member) {
+        return previousDataDirectories == null
+                ? null
+                : previousDataDirectories.stream()
+                        .map(root -> root + "/" + member.getName())
+                        .toList();
+    }
+
     public boolean hasExpiredCertificate(Member member) {
         return getCredential(member).hasExpired();
     }
@@ -194,7 +219,7 @@ public record CityState(
     }
 
     private CityState issueMissingSecrets() {
-        CityState state = new CityState(VERSION, inventory, authority, Map.of(), machines);
+        CityState state = new CityState(VERSION, inventory, authority, Map.of(), machines, previousDataDirectories);
         for (Inventory.SiteEntry site : inventory.sites()) {
             state.tokens.put(site.id(), tokens.getOrDefault(site.id(), RotatingSecret.of(SiteTokens.generate())));
         }

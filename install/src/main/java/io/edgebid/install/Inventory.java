@@ -104,7 +104,7 @@ public record Inventory(
     }
 
     Path getDataRoot() {
-        return Path.of(requireNonNullElse(dataDirectory, "/var/lib/edgebid"));
+        return Path.of(requireNonNullElse(dataDirectory, "/var/lib/edgebid")).normalize();
     }
 
     /** {@code owners} has the key path of each id and address so far. */

@@ -45,8 +45,8 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
 
     /** Refuses a change that could cost a running city an outage or data. */
     void checkSafety(CityState before, Inventory after) {
-        Path oldRoot = before.inventory().getDataRoot().normalize();
-        Path newRoot = after.getDataRoot().normalize();
+        Path oldRoot = before.inventory().getDataRoot();
+        Path newRoot = after.getDataRoot();
         if (!oldRoot.equals(newRoot)) {
             throw new IllegalArgumentException("data_directory has changed from " + oldRoot + " to " + newRoot
                     + ", where every site would start empty: pass --force, then move each machine's data while its"

@@ -11,6 +11,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public record NodeFiles(Path nodeDirectory, Path sharedDirectory) {
     /** The keys of {@link NodeConfig} in which an installed node differs from a benchmark's. */
     public record Options(
             String dataDirectory,
+            @Nullable List<String> previousDataDirectories,
             @Nullable String recordDirectory,
             NodeConfig.@Nullable Emulation emulation,
             @Nullable NegotiationOverrides negotiation,
@@ -50,6 +52,7 @@ public record NodeFiles(Path nodeDirectory, Path sharedDirectory) {
                 node.site(),
                 node.index(),
                 options.dataDirectory(),
+                options.previousDataDirectories(),
                 relativize(sharedDirectory.resolve(DIRECTORY_FILE_NAME)),
                 relativize(sharedDirectory.resolve(TOKEN_FILE_NAME)),
                 new NodeConfig.Tls(

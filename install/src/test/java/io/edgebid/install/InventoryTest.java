@@ -64,6 +64,9 @@ class InventoryTest {
             slots: 8     | slots: 010          | 8  | no leading zero
             slots: 8     | slots: 8.5          | 8  | whole number
             mib: 64      | mib: 8.000          | 10 | write 8 or 8000
+            mib: 64      | mib: 8,000          | 10 | must be a whole number, got "8,000"
+            mib: 64      | mib: 8.000.000      | 10 | must be a whole number
+            mib: 64}     | mib: 8,000}         | 11 | 000: unknown key
             id: b        | id: 12              | 14 | so quote it: "12"
             id: b        | id: 007             | 14 | quote it if it is text
             id: b        | id: 1e3             | 14 | so quote it: "1e3"

@@ -72,7 +72,7 @@ class JsonTest {
             {"slot_count": 1, "children": [{"name": true}]} | so quote it: "true"
             {"slot_count": 2147483648}               | got 2147483648
             {"slot_count": 1e999999999}              | must be a whole number
-            {"slot_count": "4"}                      | slot_count: must be a whole number
+            {"slot_count": "4"}                      | slot_count: must be a whole number, got "4"
             {"slot_count": -1}                       | line 1: slot_count must not be negative
             {"slot_count": null}                     | slot_count: must not be null
             {}                                       | slot_count: required key is missing

@@ -116,6 +116,7 @@ final class ClusterGenerator {
         NodeAddress address = requireNonNull(addresses.get(node));
         NodeFiles.Options options = new NodeFiles.Options(
                 files.relativize(directory.getDataDirectory(node)),
+                null,
                 files.relativize(directory.getRecordDirectory()),
                 new NodeConfig.Emulation(files.relativize(directory.getEmulationDirectory()), sharedClock),
                 spec.negotiation(),

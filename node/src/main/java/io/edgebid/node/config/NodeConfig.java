@@ -2,6 +2,7 @@ package io.edgebid.node.config;
 
 import io.edgebid.api.json.VersionedFiles;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * have the form {@code host:port}.
  *
  * @param node the lowest index among the machines that this process runs
+ * @param previousDataDirectories the node refuses to start while one of them has its data
  * @param directoryFile a {@link DirectoryFile}
  * @param peerListenAddress by default loopback, with the port that the directory gives for this node
  * @param apiListenAddress by default {@link #DEFAULT_API_LISTEN_ADDRESS}
@@ -19,6 +21,7 @@ public record NodeConfig(
         String site,
         int node,
         String dataDirectory,
+        @Nullable List<String> previousDataDirectories,
         String directoryFile,
         String apiTokenFile,
         Tls tls,

@@ -1,6 +1,7 @@
 package io.edgebid.node.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.Failures;
 import io.edgebid.api.json.InvalidInputException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,12 +35,17 @@ final class DataLocation {
                 .resolve(URLEncoder.encode(id.site(), UTF_8) + "." + id.index() + ".data-directory");
     }
 
-    /** Refuses a new path while the previous one still has the data of {@code owner}. */
+    /** Refuses a new path while a previous one still has the data of {@code owner}. */
     void checkUnchanged(DataOwner owner) throws IOException {
-        if (!Files.exists(file)) {
-            return;
+        if (Files.exists(file)) {
+            checkVacated(config.resolvePath(Files.readString(file).strip()), owner);
         }
-        Path previous = config.resolvePath(Files.readString(file).strip());
+        for (String previous : requireNonNullElse(config.declared().previousDataDirectories(), List.<String>of())) {
+            checkVacated(config.resolvePath(previous), owner);
+        }
+    }
+
+    private void checkVacated(Path previous, DataOwner owner) throws IOException {
         Path current = config.resolvePath(config.declared().dataDirectory());
         if (owner.ownsDirectory(previous) && !(Files.exists(current) && Files.isSameFile(previous, current))) {
             throw new InvalidInputException(
