@@ -26,6 +26,8 @@ public record NodeHealth(
         JOINING,
         /** This node's certificate or its authority has expired, so no new connection succeeds. */
         CERTIFICATE_EXPIRED,
+        /** This node cannot apply the site's log, so it neither votes nor leads. */
+        WITHDRAWN,
         /** A reason of a later release. */
         @JsonEnumDefaultValue
         UNRECOGNIZED

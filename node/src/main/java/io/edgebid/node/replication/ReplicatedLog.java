@@ -33,6 +33,9 @@ public interface ReplicatedLog extends Quorum {
     /** Returns whether the site has its full number of voters without this node. */
     boolean isRedundant();
 
+    /** Returns whether this node takes no part in replication, because it could not apply the log. */
+    boolean isWithdrawn();
+
     /** Uses the nodes that {@code site} now has. */
     void replaceSite(Site site);
 

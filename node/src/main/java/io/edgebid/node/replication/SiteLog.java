@@ -218,6 +218,11 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isWithdrawn() {
+        return local.isWithdrawn();
+    }
+
+    @Override
     public boolean isRedundant() {
         return local.getVoters().size() == Site.VOTER_COUNT
                 && local.getOtherNodes().containsAll(local.getVoters());

@@ -62,6 +62,7 @@ class LaterFormatTest {
         }
 
         assertThat(outdated.alive).isTrue();
+        assertThat(site.nodes).filteredOn(node -> node.log.isWithdrawn()).containsExactly(outdated);
         assertThat(outdated.log.isVoter()).isFalse();
         assertThat(outdated.replica.entryCount).isLessThanOrEqualTo(entryCount);
         assertThat(outdated.replica.rejectionCount).isEqualTo(3);
