@@ -125,6 +125,7 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(reservation -> !reservation.isHold()
                                 && reservation.isUnrequested()
                                 && new Interval(source.startUs(), untilUs).contains(reservation.getStartUs()))
+                || run.getDeclarations().mayPreventRestart(source, untilUs)
                 || OwedMove.listMoves(task, run.getClockErrorUs()).stream()
                         .anyMatch(owed -> !owed.request().equals(offload)
                                 && owed.request().scheduledUs() < untilUs

@@ -35,6 +35,19 @@ final class Declarations {
         return change == null ? initial : change.site().toSite(City.PROCESS_PER_MACHINE);
     }
 
+    /** Returns whether the slots of the execution's machine were lowered by {@code timeUs}, so that a restart may not fit. */
+    boolean mayPreventRestart(Execution execution, long timeUs) {
+        Redeclaration change = changesBySite.get(execution.site());
+        Site initial = directory.getSite(execution.site());
+        return change != null
+                && change.startUs() <= timeUs
+                && getFinalDeclaration(initial)
+                                .machines()
+                                .get(execution.machine())
+                                .acceleratorSlots()
+                        < initial.machines().get(execution.machine()).acceleratorSlots();
+    }
+
     /** A reload starts a new term, as a failover does. */
     boolean hasReload(String site, Interval interval) {
         return changesBySite.values().stream()

@@ -50,6 +50,16 @@ final class HealthPhase {
         this.defects = Defects.drawDefects(random, city.getDirectory());
     }
 
+    /** Without defects, an execution can only fail because its executor lacks what its site has admitted. */
+    static List<String> listUnexplainedFailures(SimulatedCity city) {
+        SiteReader reader = new SiteReader(city);
+        return reader.listSiteIds().stream()
+                .flatMap(site -> reader.listTasks(site).stream())
+                .filter(task -> !task.getLastFailure().isEmpty())
+                .map(task -> "unexplained_failure: {%s}".formatted(formatMessage(task)))
+                .toList();
+    }
+
     /** Returns the failures of the first step that has any. */
     List<String> findFailures(FaultSchedule faults, List<HistoryLine> history) {
         city.reportEvent(defects::toString);
