@@ -23,3 +23,6 @@ retries; a poll, four times a second while rows exist, needs neither.
 **Processes that never report readiness.** Nothing declares that a process will report it. One that was ready before its move
 is awaited without limit. One that was not gets 60 s, less the time that it had already run, so only the first wave of such a
 drain waits. The cost: a task that is drained during its first load, and loads for over a minute, is not awaited to the end.
+
+**A pending task holds no other back.** At first it kept its turn for 10 minutes, and the random simulation reported a drain that
+stood still beside free room (1 of 5,800 seeds). The origin's reply now names such tasks.

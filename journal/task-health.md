@@ -45,3 +45,6 @@ Once the simulated executor refused to start without free slots, as the real one
 lowered failed for ever. Such a task now moves or becomes pending. So an offload that is refused after its task has stopped can
 leave that task elsewhere (1 of 7,000 seeds), which the checker excuses only where the source's slots were lowered. The
 alternative was to start it on a slot that the operator has withdrawn.
+
+The same check showed that a start right after a node's pause failed while the killed process still had its slot (6 of 5,800 seeds).
+Two such failures look like a bad machine, so a worker now lets the start wait for up to 2 s.

@@ -80,7 +80,7 @@ public final class ExecutionSupervisor {
             for (Reservation reservation : reservations.listHosted(origin)) {
                 scheduleRetry(reservation);
                 if (reservation.getFailureCount() > 0) {
-                    context.writeReservation(health.migrateFailures(reservation));
+                    context.writeReservation(HealthMonitor.migrateFailures(reservation, context.getSiteId()));
                     context.endTransaction();
                 }
             }

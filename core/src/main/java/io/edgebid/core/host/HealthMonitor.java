@@ -105,7 +105,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
     }
 
     /** Moves the failure count of a reservation that release 0.1.0 wrote into its history. */
-    Reservation.Builder migrateFailures(Reservation reservation) {
+    static Reservation.Builder migrateFailures(Reservation reservation, String site) {
         Reservation.Builder migrated =
                 reservation.toBuilder().clearFailureCount().clearLastFailure().clearFailureElapsedMs();
         int failedStartCount = reservation.getStartCount() - (reservation.getExecutionId() == 0 ? 0 : 1);
@@ -115,7 +115,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                         .setFencingToken(FencingToken.of(reservation.getEpoch(), failedStartCount))
                         .setFailureCount(reservation.getFailureCount())
                         .setLastFailure(reservation.getLastFailure())
-                        .setSite(context.getSiteId())
+                        .setSite(site)
                         .setMachine(reservation.getMachine())
                         .setElapsedMs(reservation.getFailureElapsedMs()));
     }

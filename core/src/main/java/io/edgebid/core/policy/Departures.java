@@ -8,27 +8,31 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.DrainMessage;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Follows the tasks that a drain has stopped until they work again, which only their origins know. */
 public final class Departures {
     private static final long POLL_INTERVAL = Timing.fromMillis(250);
-    /** Longer than any model loads. Such a task is listed as blocked, and no longer holds the others back. */
+    /** Longer than any model loads. */
     private static final long OVERDUE_AGE = Timing.fromMillis(600_000);
 
     private final LeaderContext context;
     private final Ledger ledger;
     /** When this leader first saw each departure. */
     private final Map<Long, Long> startNanosByHoldId = new HashMap<>();
+
+    /** The tasks that each origin last reported as pending. */
+    private final Map<String, Set<Long>> unplacedHoldIdsByOrigin = new HashMap<>();
 
     private long pollNanos = Timing.NEVER;
 
@@ -38,22 +42,14 @@ public final class Departures {
     }
 
     public void handleMessage(String sender, DrainMessage message) {
-        if (message.getArrivedHoldIdsCount() > 0) {
-            Set<Long> arrivedHoldIds = new HashSet<>(message.getArrivedHoldIdsList());
-            removeDepartures(departure ->
-                    departure.getOrigin().equals(sender) && arrivedHoldIds.contains(departure.getHoldId()));
+        if (message.getDeparturesCount() > 0) {
+            answerQuery(sender, message.getDeparturesList());
+            return;
         }
-        List<Long> arrived = message.getDeparturesList().stream()
-                .filter(this::hasArrived)
-                .map(Departure::getHoldId)
-                .toList();
-        if (!arrived.isEmpty()) {
-            // A deposed leader would not know the tasks of its successor.
-            context.requireLeadership();
-            context.send(
-                    sender,
-                    SiteMessage.newBuilder().setDrain(DrainMessage.newBuilder().addAllArrivedHoldIds(arrived)));
-        }
+        Set<Long> arrivedHoldIds = Set.copyOf(message.getArrivedHoldIdsList());
+        removeDepartures(
+                departure -> departure.getOrigin().equals(sender) && arrivedHoldIds.contains(departure.getHoldId()));
+        unplacedHoldIdsByOrigin.put(sender, Set.copyOf(message.getUnplacedHoldIdsList()));
     }
 
     /** Asks each origin about its tasks, and forgets those whose drain has ended. */
@@ -79,19 +75,39 @@ public final class Departures {
                 (origin, query) -> context.send(origin, SiteMessage.newBuilder().setDrain(query)));
     }
 
-    boolean isOverdue(Departure departure) {
-        return getAge(departure) > OVERDUE_AGE;
+    /** Returns why the task is not merely loading, or null. Waiting would not help such a task, so it holds no other back. */
+    @Nullable
+    RefusalReason findObstacle(Departure departure) {
+        if (unplacedHoldIdsByOrigin
+                .getOrDefault(departure.getOrigin(), Set.of())
+                .contains(departure.getHoldId())) {
+            return RefusalReason.REFUSAL_REASON_NO_CAPACITY;
+        }
+        return getAge(departure) > OVERDUE_AGE ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED : null;
+    }
+
+    private void answerQuery(String host, List<Departure> departures) {
+        DrainMessage.Builder reply = DrainMessage.newBuilder();
+        for (Departure departure : departures) {
+            TaskRecord task = ledger.getTasks().findById(departure.getTaskId());
+            if (task == null || TaskTable.hasEnded(task) || hasArrived(task, departure)) {
+                reply.addArrivedHoldIds(departure.getHoldId());
+            } else if (!task.hasPlacement()) {
+                reply.addUnplacedHoldIds(departure.getHoldId());
+            }
+        }
+        if (reply.getArrivedHoldIdsCount() > 0) {
+            // A deposed leader would not know the tasks of its successor.
+            context.requireLeadership();
+        }
+        context.send(host, SiteMessage.newBuilder().setDrain(reply));
     }
 
     private long getAge(Departure departure) {
         return context.getAge(startNanosByHoldId.computeIfAbsent(departure.getHoldId(), _ -> context.getNowNanos()));
     }
 
-    private boolean hasArrived(Departure departure) {
-        TaskRecord task = ledger.getTasks().findById(departure.getTaskId());
-        if (task == null || TaskTable.hasEnded(task)) {
-            return true;
-        }
+    private static boolean hasArrived(TaskRecord task, Departure departure) {
         boolean runningSuffices = departure.hasReadyTimeoutMs() && departure.getReadyTimeoutMs() == 0;
         return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING
                 && task.getPlacement().getFencingToken() > departure.getFencingToken()

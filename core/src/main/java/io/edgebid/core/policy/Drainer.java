@@ -100,14 +100,17 @@ public final class Drainer {
                         && capacity.isDraining(departure.getMachine())
                         && !remainingHoldIds.contains(departure.getHoldId()))
                 .toList();
-        loading.stream()
-                .filter(departures::isOverdue)
-                .forEach(departure -> blocked.add(BlockedTaskView.newBuilder()
+        for (Departure departure : loading) {
+            RefusalReason reason = departures.findObstacle(departure);
+            if (reason != null) {
+                blocked.add(BlockedTaskView.newBuilder()
                         .setOrigin(departure.getOrigin())
                         .setTaskId(departure.getTaskId())
                         .setMachine(departure.getMachine())
-                        .setReason(RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED)
-                        .build()));
+                        .setReason(reason)
+                        .build());
+            }
+        }
         return DrainView.newBuilder()
                 .setLoadingTaskCount(loading.size())
                 .setDraining(draining)
@@ -162,7 +165,7 @@ public final class Drainer {
     private Set<Long> listDownHoldIds(List<Reservation> remaining) {
         return Stream.concat(
                         context.getLedger().listDepartures().stream()
-                                .filter(departure -> !departures.isOverdue(departure))
+                                .filter(departure -> departures.findObstacle(departure) == null)
                                 .map(Departure::getHoldId),
                         remaining.stream()
                                 .filter(reservation ->

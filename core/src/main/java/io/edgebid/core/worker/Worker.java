@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
     public static final long STEP_INTERVAL = Timing.fromMillis(100);
 
+    /** A killed process keeps its slots until it is gone. A start waits this long for that, rather than fail for lack of them. */
+    private static final long KILL_TIMEOUT = Timing.fromMillis(2000);
+
     private final long incarnation;
     private final TaskExecutor executor;
     private final ExecutionListener listener;
@@ -39,6 +42,7 @@ public final class Worker {
 
     private long heartbeatNanos = Timing.NEVER;
     private long commandNanos = Timing.NEVER;
+    private long killNanos = Timing.NEVER;
     private long term;
     private long sequenceNumber;
     private long leaseExpiryCount;
@@ -179,6 +183,13 @@ public final class Worker {
                 stopExecution(executionId, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
                 return;
             }
+            if (nowNanos - killNanos < KILL_TIMEOUT
+                    && running.values().stream()
+                            .anyMatch(other ->
+                                    other.isKilled() && other.assignment.getMachine() == assignment.getMachine())) {
+                // The leader repeats the start.
+                return;
+            }
             TaskExecutor.Execution started = executor.start(
                     assignment, nowNanos, getExpiryNanos(siteLease), endNanos -> handleEnd(executionId, endNanos));
             execution = new RunningExecution(assignment, started, siteLease, nowNanos);
@@ -255,6 +266,7 @@ public final class Worker {
                 execution.stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
                 execution.execution.kill();
                 leaseExpiryCount++;
+                killNanos = nowNanos;
                 listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
                 removeIfEnded(execution, nowNanos);
             }

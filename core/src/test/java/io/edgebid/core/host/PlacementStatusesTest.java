@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,39 @@ class PlacementStatusesTest {
                 .isEmpty();
         assertThat(PlacementStatuses.describe(suspended, null, "").getCheckpoint())
                 .isEqualTo(stored);
+    }
+
+    @Test
+    void suspendedTaskReportsItsCheckpointErrorOnlyIfItHasReportedACheckpoint() {
+        Reservation.Builder suspended = Reservation.newBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED);
+
+        assertThat(PlacementStatuses.describe(suspended.build(), null, "").hasCheckpointError())
+                .isFalse();
+        assertThat(PlacementStatuses.describe(
+                                suspended.setCheckpointError("too long").build(), null, "")
+                        .getCheckpointError())
+                .isEqualTo("too long");
+    }
+
+    @Test
+    void failuresThatTheFirstReleaseStoredAreReportedForTheExecutionBeforeTheRunningOne() {
+        Reservation released = Reservation.newBuilder()
+                .setState(ReservationState.RESERVATION_STATE_CONFIRMED)
+                .setEpoch(2)
+                .setStartCount(4)
+                .setExecutionId(7)
+                .setFailureCount(3)
+                .setLastFailure("exited")
+                .build();
+
+        assertThat(PlacementStatuses.describe(
+                                HealthMonitor.migrateFailures(released, "a").build(), null, "")
+                        .getFailures())
+                .extracting(
+                        FailureHistory::getFencingToken,
+                        FailureHistory::getFailureCount,
+                        FailureHistory::getLastFailure)
+                .containsExactly(20_003L, 3, "exited");
     }
 
     @Test

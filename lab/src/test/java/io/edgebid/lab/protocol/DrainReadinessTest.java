@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.proto.BlockedTaskView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainView;
@@ -82,6 +83,28 @@ class DrainReadinessTest extends AbstractProtocolTest {
         city.advanceMillis(1000);
         assertThat(city.sendDrainRequest(HOST, DrainRequest.newBuilder()).getLoadingTaskCount())
                 .isZero();
+    }
+
+    @Test
+    void taskThatIsPendingAfterItLeftIsListedAndHoldsNoOtherBack() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 3))
+                .addSite(createSiteWithOneWorker(HOST, 2))
+                .addSite(SPARE, 3, 1)
+                .startCity();
+        city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setPriority(9));
+        city.submitTask(ORIGIN, createTask("small"));
+        city.advanceMillis(5000);
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(500);
+        city.getNode(HOST, 3).kill();
+        city.advanceMillis(10_000);
+
+        assertRunningAt("small", SPARE);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getBlockedTasksList())
+                .extracting(BlockedTaskView::getTaskId)
+                .containsExactly(TASK);
     }
 
     @Test

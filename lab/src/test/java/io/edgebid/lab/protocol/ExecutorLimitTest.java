@@ -5,6 +5,7 @@ import static io.edgebid.core.proto.Outcome.OUTCOME_REFUSED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SubmitTask;
@@ -71,6 +72,23 @@ class ExecutorLimitTest extends AbstractProtocolTest {
         city.advanceMillis(8000);
 
         assertThat(createIds(TASK, 2)).flatMap(city::listRunningSites).containsExactlyInAnyOrder(ORIGIN, HOST);
+    }
+
+    @Test
+    void startWaitsForAKilledProcessThatStillHasItsSlot() {
+        city = CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 1)).startCity();
+        city.getNode(ORIGIN, 3).getProcessModel().setMaxStopNanos(Timing.fromMillis(1500));
+        city.submitTask(ORIGIN, createTask(TASK));
+
+        for (int pauseCount = 0; pauseCount < 3; pauseCount++) {
+            city.getNode(ORIGIN, 3).pause();
+            city.advanceMillis(4000);
+            city.getNode(ORIGIN, 3).resume();
+            city.advanceMillis(4000);
+        }
+
+        assertRunningAt(TASK, ORIGIN);
+        assertThat(city.getTask(ORIGIN, TASK).getLastFailure()).isEmpty();
     }
 
     private void startLimitedCity(int maxExecutionCount, int maxSlotsPerExecution) {

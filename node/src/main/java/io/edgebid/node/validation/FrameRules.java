@@ -131,7 +131,7 @@ final class FrameRules {
             entry(".locations", 16),
             entry("FailureLocation.slots", 32),
             entry(".announcements", FRAME_BOUNDED),
-            entry(".arrived_hold_ids", FRAME_BOUNDED),
+            entry("_hold_ids", FRAME_BOUNDED),
             entry(".departures", FRAME_BOUNDED),
             entry(".blocked_tasks", FRAME_BOUNDED),
             entry(".candidates", FRAME_BOUNDED),

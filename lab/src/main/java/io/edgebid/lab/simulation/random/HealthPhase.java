@@ -50,12 +50,18 @@ final class HealthPhase {
         this.defects = Defects.drawDefects(random, city.getDirectory());
     }
 
-    /** Without defects, an execution can only fail because its executor lacks what its site has admitted. */
-    static List<String> listUnexplainedFailures(SimulatedCity city) {
+    /**
+     * Without defects, an execution can only fail because its executor lacks what its site has admitted.
+     *
+     * @param redeclared whether slots may have been lowered while a start was on its way, which then fails once
+     */
+    static List<String> listUnexplainedFailures(SimulatedCity city, boolean redeclared) {
         SiteReader reader = new SiteReader(city);
         return reader.listSiteIds().stream()
                 .flatMap(site -> reader.listTasks(site).stream())
-                .filter(task -> !task.getLastFailure().isEmpty())
+                .filter(task -> redeclared
+                        ? task.getFailureCount() > 1
+                        : !task.getLastFailure().isEmpty())
                 .map(task -> "unexplained_failure: {%s}".formatted(formatMessage(task)))
                 .toList();
     }

@@ -110,7 +110,8 @@ public record RandomRun(
                 Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             }
             failures.addAll(ConvergenceCheck.findFailures(city, history));
-            failures.addAll(HealthPhase.listUnexplainedFailures(city));
+            failures.addAll(
+                    HealthPhase.listUnexplainedFailures(city, record.metadata().redeclarations() != null));
             if (failures.isEmpty() && seed % HEALTH_PHASE_PERIOD == 0) {
                 FaultSchedule laterFaults =
                         new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
