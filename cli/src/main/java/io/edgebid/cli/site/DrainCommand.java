@@ -37,7 +37,7 @@ public final class DrainCommand extends IdempotentCommand {
             names = "--timeout-s",
             paramLabel = "SECONDS",
             description = "If tasks remain after this long, list them and exit with 3. Default: " + STALL_TIMEOUT_S
-                    + " s after the number of tasks last fell.")
+                    + " s after a task last left or was loading.")
     private @Nullable Integer timeoutS;
 
     @Option(names = "--detach", description = "Start the drain and exit without waiting.")
@@ -61,8 +61,8 @@ public final class DrainCommand extends IdempotentCommand {
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             status = site.getDrain(machine).join();
-            if (timeoutS == null && status.remainingTaskCount() < lowestTaskCount) {
-                lowestTaskCount = status.remainingTaskCount();
+            if (timeoutS == null && isProgressing(status, lowestTaskCount)) {
+                lowestTaskCount = Math.min(lowestTaskCount, status.remainingTaskCount());
                 startNanos = System.nanoTime();
             }
         }
@@ -70,6 +70,11 @@ public final class DrainCommand extends IdempotentCommand {
         return detach || (status.draining() && status.remainingTaskCount() == 0)
                 ? ExitCodes.SUCCESS
                 : ExitCodes.REFUSED;
+    }
+
+    /** A model may load for minutes, and the site itself limits how long it waits for one. */
+    static boolean isProgressing(DrainStatus status, int lowestTaskCount) {
+        return status.remainingTaskCount() < lowestTaskCount || status.loadingTaskCount() > 0;
     }
 
     static String formatProgress(DrainStatus status) {

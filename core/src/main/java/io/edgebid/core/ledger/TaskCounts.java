@@ -18,7 +18,8 @@ public final class TaskCounts {
     /** Returns the state that clients see. The recorded one says only what the origin has decided. */
     public static TaskState getVisibleState(TaskRecordOrBuilder task) {
         Placement placement = task.getPlacement();
-        if (task.getState() == TaskState.TASK_STATE_CANCELLED && task.hasPlacement()) {
+        if ((task.getState() == TaskState.TASK_STATE_CANCELLED || task.getCompletedElsewhere())
+                && task.hasPlacement()) {
             return TaskState.TASK_STATE_CANCELLING;
         }
         boolean starting = !placement.getConfirmed() || task.hasRequest() || placement.getAwaitingExecution();

@@ -289,7 +289,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task != null
                 && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
                 && status.getEpoch() >= task.getFirstEpoch()) {
-            end(answerPlaced(task.toBuilder(), false).build(), TaskState.TASK_STATE_COMPLETED);
+            end(
+                    answerPlaced(task.toBuilder(), false)
+                            .setCompletedElsewhere(true)
+                            .build(),
+                    TaskState.TASK_STATE_COMPLETED);
         }
         // A deposed leader would not know the attempts of its successor.
         context.requireLeadership();

@@ -124,13 +124,20 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
         if (submit == null) {
             return;
         }
-        // Another site with a watermark declines while it sheds, and the record does not show whether it does.
+        Interval retryInterval = new Interval(endUs - MAX_RETRY_US, endUs);
+        // Above its low watermark another site may be shedding, which the record does not show.
         Predicate<String> isEligible = site -> move.isDestination(site)
                 && (site.equals(submit.site())
-                        || run.getDirectory().getSite(site).policy().highWatermark() == null)
+                        || run.getDirectory().getSite(site).policy().highWatermark() == null
+                        || spareCapacity
+                                .getLoad(
+                                        site,
+                                        retryInterval,
+                                        machine -> !run.getDrains().mayBeDraining(site, machine, retryInterval))
+                                .isBelowLowWatermark())
                 && run.getRoundTrips().isVerifiablyWithinLimit(submit, site, endUs);
         spareCapacity
-                .findSiteWithRoom(submit, new Interval(endUs - MAX_RETRY_US, endUs), isEligible)
+                .findSiteWithRoom(submit, retryInterval, isEligible)
                 .ifPresent(site -> violations.accept(Rule.MOVE_DROPPED.createViolation(
                         endUs,
                         site,

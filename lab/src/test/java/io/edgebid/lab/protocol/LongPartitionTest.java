@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.check.Execution;
@@ -13,8 +14,10 @@ import org.junit.jupiter.api.Test;
 
 /** A task ends while its host is partitioned for longer than the site lease. */
 class LongPartitionTest {
-    private final CityFixture city =
-            CityFixture.builder().addSites("origin", "host").startCity();
+    private final CityFixture city = CityFixture.builder()
+            .addSite(AbstractProtocolTest.createSiteWithOneWorker("origin", 4))
+            .addSites("host")
+            .startCity();
 
     @BeforeEach
     void partitionHostOfTask() {
@@ -32,6 +35,21 @@ class LongPartitionTest {
         city.healCuts();
         city.advanceMillis(700);
 
+        assertTaskEnded(TaskState.TASK_STATE_COMPLETED, "origin", "host", "origin");
+    }
+
+    @Test
+    void taskIsNotCompletedWhileItsRerunMayBeWorking() {
+        city.advanceMillis(6000);
+        int machine = city.getTask("origin", "camera").getMachine();
+        city.healCuts();
+        city.interceptFrames(frame -> frame.receiver().equals(new NodeId("origin", machine))
+                && frame.frame().hasWorkerCommand());
+        city.advanceMillis(700);
+
+        assertThat(city.listRunningSites("camera")).containsExactly("origin");
+        assertThat(city.getTask("origin", "camera").getState()).isEqualTo(TaskState.TASK_STATE_CANCELLING);
+        city.advanceMillis(4000);
         assertTaskEnded(TaskState.TASK_STATE_COMPLETED, "origin", "host", "origin");
     }
 
