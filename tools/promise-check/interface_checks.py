@@ -154,6 +154,9 @@ class ClusterChecker:
         running.save_stale_disk()
         config = json.loads(stopped.get_config_path().read_text())
         path = stopped.get_config_path().with_name("invalid.json")
+        path.write_text(json.dumps(config | {"data_directory": str(path.with_name("unused"))}))
+        run_command(self.findings, 2, "data_directory has changed", "node", "--config", path)
+        shutil.rmtree(stopped.data_directory)
         for text, fields in (("in use", {"api_listen_address": running.entry["api_url"].removeprefix("http://")}),
                              ("lock", {"data_directory": str(running.data_directory)}),
                              ("belongs", {"data_directory": str(running.stale_directory)}),
