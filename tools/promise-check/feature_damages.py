@@ -155,6 +155,7 @@ POLICY_DAMAGES = {
     "policy.drain_lost": lambda record: update_rows(select_answers(record, "get_drain"), draining=False),
     "policy.admission_while_draining": delete_undrains,
     "policy.drained_but_running": lambda record: update_rows(select_answers(record, "drain"), remaining_task_count=0),
+    "policy.drained_but_not_ready": lambda record: update_rows(select_events(record, type="ready"), fencing_token=10001),
     "P4.unacknowledged_move": lambda record: (record.faults.clear(), update_rows(
         (event["move"] for event in select_events(record) if get_cause(event) == "watermark"), cause="offload")),
 }

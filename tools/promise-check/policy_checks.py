@@ -11,6 +11,8 @@ from records import ANSWER_DEADLINE_US, SECOND_US, group_by
 COOLDOWN_CAUSES = ("watermark", "make_room", "return")
 WATERMARKS_BY_CAUSE = {"watermark": "high_watermark", "drain": "high_watermark", "return": "low_watermark"}
 QUIET_PERIOD_US = 2 * SECOND_US
+# From a change at a host to its event at the origin.
+EVENT_DELAY_US = SECOND_US // 4
 
 
 def check_policies(checker, usage):
@@ -138,3 +140,22 @@ def check_drains(checker, calls):
                 if read["answer"]["remaining_task_count"] == 0:
                     active = [run for run in runs if run.start_us < end_us and read["answered_us"] < run.end_us]
                     checker.require(not active, "policy.drained_but_running", read, active)
+                    for run in runs:
+                        if run.stop_reason == "suspended" and drain["answered_us"] < run.end_us <= read["answered_us"]:
+                            check_drained_task(checker, run, read)
+
+
+def check_drained_task(checker, run, read):
+    """Requires a task that was ready until the drain stopped it to be ready again, or to have ended, when the drain is done."""
+    events = checker.events[run.task]
+    ready_tokens = [event["fencing_token"] for event in events if event["type"] == "ready"
+                    and parse_time_us(event) <= read["answered_us"] + EVENT_DELAY_US]
+    following = next((event for event in events if event["type"] in ("placed", "started") and parse_time_us(event) >= run.end_us - 1000), {})
+    if run.fencing_token in ready_tokens and (get_cause(following) == "drain" or following.get("type") == "started"):
+        has_ended = any(event["type"] in ("cancelling", "cancelled", "completed")
+                        and parse_time_us(event) <= read["answered_us"] + EVENT_DELAY_US for event in events)
+        origin = checker.tasks[run.task]["site"]
+        # After a move within the draining site, only that site knows until its report reaches the origin.
+        is_report_delayed = following["site"] == run.site != origin and checker.record.describe_faults(
+            run.end_us, read["answered_us"], (origin, run.site))
+        checker.require(max(ready_tokens) > run.fencing_token or has_ended or is_report_delayed, "policy.drained_but_not_ready", run, read)

@@ -332,7 +332,7 @@ class SessionChecker:
                 if before.get("state") in ENDED_STATES:
                     self.require(after["state"] == before["state"], "api.ended_state_changed", earlier, call)
                 elif before.get("state") == "cancelling":
-                    self.require(after["state"] in ("cancelling", "cancelled"), "api.ended_state_changed", earlier, call)
+                    self.require(after["state"] in ("cancelling", *ENDED_STATES), "api.ended_state_changed", earlier, call)
                 elif after["state"] == "running":
                     self.require(after["fencing_token"] >= (before.get("fencing_token") or 0), "api.stale_read", earlier, call)
         for call in self.successes["cancel"]:
