@@ -39,7 +39,7 @@ node reads its stored state only to found a group.
 
 ## What the rewrite changes
 
-`RestoreTest` moves 12 tasks among three sites, interrupts sites, and restores one backup twice. It passed 60 seeds. Failures
+`RestoreTest` moves 12 tasks among three sites, interrupts sites, and restores one backup twice. It passed 200 seeds. Failures
 among 20 seeds with one part removed:
 
 | Part removed | Failures |

@@ -11,6 +11,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -42,6 +43,11 @@ record SiteTrustManager(String site, X509TrustManager authority) implements X509
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        Instant expiry = chain[0].getNotAfter().toInstant();
+        if (expiry.isBefore(Instant.now())) {
+            throw new CertificateException(
+                    "the node's certificate expired at " + expiry + "; renew it with 'edgebid city rotate'");
+        }
         try {
             authority.checkServerTrusted(chain, authType);
         } catch (CertificateException e) {
