@@ -186,7 +186,8 @@ public final class Node implements NodeService, FrameReceiver {
     @Override
     public NodeStatus getStatus() {
         // A restarted voter counts as failed until it has rejoined. Later changes of voters do not affect readiness.
-        boolean serving = latestNotice.getReady() && worker.hasLease(loop.nanoTime()) && !stopping;
+        boolean serving =
+                latestNotice.getReady() && worker.hasLease(loop.nanoTime()) && !stopping && !log.isWithdrawn();
         joined |= serving && (log.isVoter() || log.isRedundant());
         return new NodeStatus(serving && joined ? null : findNotReadyReason(), leadership != null, log.isVoter());
     }
@@ -194,6 +195,9 @@ public final class Node implements NodeService, FrameReceiver {
     private Reason findNotReadyReason() {
         if (stopping) {
             return Reason.STOPPING;
+        }
+        if (log.isWithdrawn()) {
+            return Reason.WITHDRAWN;
         }
         if (!worker.hasLease(loop.nanoTime())) {
             return leader == null ? Reason.NO_LEADER : Reason.NO_WORKER_LEASE;
