@@ -21,6 +21,16 @@ A stopped process is not proof of a stopped task, since a task may pause a helpe
 fails only when every process is stopped or sleeps in `do_wait`, with no processor time for 10 s. A closed port never
 fails a task: the process may have needed it only for its setup.
 
+The first version cleared `ready` for any stopped process while the task was silent, and for any closed port. On a real
+city that left three healthy tasks not ready for good: two that pause a child and never report, and one that closes its
+listener and reports checkpoints. A stopped process now counts only if it is the command, if its ancestors wait for it and it alone
+among its siblings has the task's input, or if periodic reports ended with it. The input alone was not enough: a shell's
+background job can be stopped before it has redirected it. This misses a stopped process that never reported periodically
+and has a parent such as `timeout`, which does not sleep in `do_wait`.
+
+A port also counts only if one of the task's processes has the socket. Nodes on one host share their range, so another
+node's task can use and close the port of a task that never listens.
+
 ## Loading time
 
 Until `edgebid:ready` arrives, a slow load looks like a command that never prints it. Never counting that time would keep

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Checks all of a node's task processes on one thread, which reads the host's tables once for all of them. */
 final class HealthMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
-    private static final long CHECK_INTERVAL = Timing.fromMillis(1000);
+    static final long CHECK_INTERVAL = Timing.fromMillis(1000);
 
     private final Set<ProcessHealth> processes = ConcurrentHashMap.newKeySet();
     private final OomKills oomKills = new OomKills(Path.of("/proc/vmstat"));
@@ -61,7 +61,7 @@ final class HealthMonitor implements AutoCloseable {
         BitSet connected = checked.stream().anyMatch(health -> health.hasStoppedListening(listening))
                 ? TcpPorts.readConnected()
                 : new BitSet();
-        checked.forEach(health -> health.checkPort(listening, connected));
+        checked.forEach(health -> health.checkPort(listening, connected, System.nanoTime()));
         return listening;
     }
 }

@@ -29,6 +29,7 @@ final class ProcessHealth {
     private volatile String portReason = "";
     private volatile String probeReason = "";
 
+    private final ReportCadence cadence = new ReportCadence();
     private StoppedProcesses stopped = StoppedProcesses.NONE;
     private long stoppedSinceNanos;
     private boolean portWasClosed;
@@ -65,23 +66,29 @@ final class ProcessHealth {
         probeReason = reason;
     }
 
-    /** The process may close its port before the next check. */
-    void handleReady() {
+    /** Also called when the process gets ready, since it may close its port before the next check. */
+    void detectListener() {
+        ProcessHandle current = init;
         try {
-            hasListened = TcpPorts.readListening().get(port);
+            if (!hasListened && current != null && TcpPorts.isListening(current, port)) {
+                hasListened = true;
+            }
         } catch (IOException _) {
             // The monitor reads the same table, and logs the cause.
         }
     }
 
     void checkProcesses(long nowNanos) {
+        boolean ready = output.isReady();
+        long reportNanos = output.getReportNanos();
+        if (ready) {
+            cadence.addSample(reportNanos);
+        }
         ProcessHandle current = init;
         checkStopped(current == null ? StoppedProcesses.NONE : StoppedProcesses.read(current), nowNanos);
-        boolean ready = output.isReady();
         if (!ready && hasPassed(model.startupTimeoutS(), nowNanos - startNanos)) {
             failure.complete("the process was not ready within startup_timeout_s, " + model.startupTimeoutS());
         }
-        long reportNanos = output.getReportNanos();
         boolean working = ready || (model.startupTimeoutS() == null && reportNanos != Timing.NEVER);
         if (working && hasPassed(model.heartbeatTimeoutS(), nowNanos - reportNanos)) {
             failure.complete("the process reported nothing within heartbeat_timeout_s, " + model.heartbeatTimeoutS());
@@ -92,14 +99,14 @@ final class ProcessHealth {
         return hasListened && !listeningPorts.get(port);
     }
 
-    /** A server for one stream may stop listening once it has its connection. */
-    void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
+    /** A server for one stream may stop listening once it has its connection, and one that still reports works without its port. */
+    void checkPort(BitSet listeningPorts, BitSet connectedPorts, long nowNanos) {
         if (output.isReady() && listeningPorts.get(port)) {
-            hasListened = true;
+            detectListener();
         }
         boolean closed = hasStoppedListening(listeningPorts) && !connectedPorts.get(port);
         // One reading can miss a socket while the table changes.
-        portReason = closed && portWasClosed ? "the process closed port " + port : "";
+        portReason = closed && portWasClosed && cadence.isOverdue(nowNanos) ? "the process closed port " + port : "";
         portWasClosed = closed;
     }
 
@@ -110,9 +117,11 @@ final class ProcessHealth {
             stoppedSinceNanos = nowNanos;
         }
         blocked = unchanged && sample.blocksTask();
-        // A report since then shows that the task does not depend on the stopped process.
-        boolean silent = output.getReportNanos() < stoppedSinceNanos;
-        stopReason = blocked || (unchanged && silent) ? "a process was stopped by a signal" : "";
+        // A task may pause a helper, so there must be a sign that it depends on the stopped process.
+        boolean needed = sample.includesForeground()
+                ? output.getReportNanos() < stoppedSinceNanos
+                : cadence.hasEndedAt(stoppedSinceNanos, nowNanos);
+        stopReason = blocked || (unchanged && needed) ? "a process was stopped by a signal" : "";
         if (blocked && nowNanos - stoppedSinceNanos >= TimeUnit.SECONDS.toNanos(MAX_BLOCKED_S)) {
             failure.complete("the process was stopped by a signal for " + MAX_BLOCKED_S + " s");
         }

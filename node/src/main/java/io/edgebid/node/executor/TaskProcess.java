@@ -135,7 +135,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     @Override
     public void onReady() {
         modelReportsReadiness.set(true);
-        health.handleReady();
+        health.detectListener();
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -31,12 +31,11 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A shell cannot listen, so the tests listen on a task's port in its place. */
 @EnabledOnOs(OS.LINUX)
 class ProcessHealthTest {
     private static final String WAIT_FOR_FILE = "until [ -e continue ]; do sleep 0.05; done; ";
     private static final String READY = "echo edgebid:ready; ";
-    private static final String STOPPED_CHILD = "sleep 600 & sleep 0.1; kill -STOP $!; ";
+    private static final String STOPPED_CHILD = "sleep 600 & kill -STOP $!; ";
 
     @TempDir
     Path directory;
@@ -57,13 +56,19 @@ class ProcessHealthTest {
     }
 
     @Test
-    void stoppedProcessOrDescendantIsNotReadyUntilItContinues() throws Exception {
+    void stoppedProcessIsNotReadyUntilItContinuesUnlessItIsAPausedHelper() throws Exception {
         addModel("process", READY + "(" + WAIT_FOR_FILE + "kill -CONT $$) & kill -STOP $$; sleep 600");
-        addModel("descendant", READY + STOPPED_CHILD + WAIT_FOR_FILE + "kill -CONT $!; wait");
-        addModel("healthy", READY + STOPPED_CHILD + "while sleep 0.1; do echo edgebid:checkpoint 1; done");
+        addModel("wrapped", READY + "sh -c '(" + WAIT_FOR_FILE + "kill -CONT $$) & kill -STOP $$; sleep 600' | cat");
+        addModel(
+                "reporting-helper",
+                READY + "(while sleep 0.1; do echo edgebid:heartbeat; done) & sleep 3.5; kill -STOP $!; "
+                        + WAIT_FOR_FILE + "kill -CONT $!; wait");
+        addModel("reporting", READY + STOPPED_CHILD + "while sleep 0.1; do echo edgebid:checkpoint 1; done");
+        addModel("silent", READY + STOPPED_CHILD + "sleep 600");
+        addModel("silent-parent", READY + STOPPED_CHILD + "exec sleep 600");
         startWorker();
-        Task healthy = worker.startTask("healthy");
-        List<Task> tasks = List.of(worker.startTask("process"), worker.startTask("descendant"));
+        List<Task> healthyTasks = startTasks("reporting", "silent", "silent-parent");
+        List<Task> tasks = startTasks("process", "wrapped", "reporting-helper");
 
         for (Task task : tasks) {
             ExecutionStatus status = task.waitUntilNotReady();
@@ -75,8 +80,7 @@ class ProcessHealthTest {
         for (Task task : tasks) {
             assertThat(task.waitUntilReady().getNotReadyReason()).isEmpty();
         }
-        assertThat(healthy.listStatuses())
-                .allMatch(status -> status.getNotReadyReason().isEmpty());
+        assertAlwaysHealthy(healthyTasks);
     }
 
     @Test
@@ -101,34 +105,34 @@ class ProcessHealthTest {
 
         assertThat(survivors)
                 .map(task -> task.listStatuses().getLast().getPhase())
-                .containsExactly(EXECUTION_PHASE_STARTED, EXECUTION_PHASE_STARTED, EXECUTION_PHASE_READY);
+                .containsExactly(EXECUTION_PHASE_READY, EXECUTION_PHASE_STARTED, EXECUTION_PHASE_READY);
     }
 
     @Test
-    void closedPortClearsReadyUnlessAConnectionRemains() throws Exception {
-        addModel("model", WAIT_FOR_FILE + READY + "sleep 600");
-        startWorker();
-        Task closed = worker.startTask("model");
-        Task connected = worker.startTask("model");
-
-        ServerSocket closedListener = listenAs(closed);
-        ServerSocket connectedListener = listenAs(connected);
-        createContinueFile();
-        closed.waitUntilReady();
-        connected.waitUntilReady();
-        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), connectedListener.getLocalPort());
-                Socket _ = connectedListener.accept()) {
-            connectedListener.close();
-            closedListener.close();
-
-            assertThat(closed.waitUntilNotReady().getNotReadyReason())
-                    .contains("closed port " + closedListener.getLocalPort());
-            try (ServerSocket _ = listenAs(closed)) {
-                closed.waitUntilReady();
-            }
-            assertThat(connected.listStatuses())
-                    .allMatch(status -> status.getNotReadyReason().isEmpty());
+    void closedPortClearsReadyUnlessTheProcessStillWorksOrNeverHadIt() throws Exception {
+        for (String mode : List.of("closing", "connected", "reporting")) {
+            models.put(
+                    mode,
+                    Map.of("command", Namespaces.createJavaCommand(ListeningTask.class, List.of("{port}", mode))));
         }
+        addModel("no-port", WAIT_FOR_FILE + READY + "sleep 600");
+        startWorker();
+        Task closing = worker.startTask("closing");
+        Task noPort = worker.startTask("no-port");
+        List<Task> listeners = startTasks("connected", "reporting");
+        try (ServerSocket _ = listenAs(noPort)) {
+            createContinueFile();
+            for (Task task : List.of(noPort, closing, listeners.getFirst(), listeners.getLast())) {
+                task.waitUntilReady();
+            }
+        }
+        Files.createFile(directory.resolve("close"));
+
+        assertThat(closing.waitUntilNotReady().getNotReadyReason()).contains("closed port");
+        Files.createFile(directory.resolve("reopen"));
+        closing.waitUntilReady();
+        assertAlwaysHealthy(listeners);
+        assertAlwaysHealthy(List.of(noPort));
     }
 
     @Test
@@ -259,6 +263,16 @@ class ProcessHealthTest {
 
     private void startWorker() throws IOException {
         worker = new ProcessWorker(directory, Map.of("models", models, "working_directory", "."));
+    }
+
+    private List<Task> startTasks(String... modelNames) {
+        return Stream.of(modelNames).map(worker::startTask).toList();
+    }
+
+    private static void assertAlwaysHealthy(List<Task> tasks) {
+        assertThat(tasks)
+                .flatMap(Task::listStatuses)
+                .allMatch(status -> status.getNotReadyReason().isEmpty());
     }
 
     private void createContinueFile() throws IOException {
