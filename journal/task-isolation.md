@@ -32,3 +32,22 @@ and could otherwise not be opened to correct it.
 
 **Secret references are resolved by the node that starts the process.** The value then enters no message and no log. A
 directory per model, read at each start, lets an operator add a camera without a restart.
+
+## What a trial with released workloads changed
+
+A city of three nodes ran 27 workloads written from the released manual, once as root and once as another user. The first
+design broke 3 and 7 of them by its file rules, and let a task of the second read 50 of 131 generated secret files.
+
+| First rule | What it broke | Now |
+|---|---|---|
+| Under root, share nothing that everyone can read | Every log or pid file in a directory of mode 0755 | Shared, with the owner mapped to `nobody`, whoever that is |
+| Share a file's directory only if it exists | `logs/{fencing_token}/task.log` | The nearest directory that exists |
+| Share only the file itself in a home or in `/tmp` | New files, imports of a sibling, and removing a pid file (`EBUSY`) | The directory, without a home's dot files |
+| The program's own directory is read-only | A script that writes beside itself | Writable, unless it is a `bin` directory |
+| Only the command names interpreters | A wrapper that activates a virtual environment | Also its scripts and the node's `PATH`. A script's other paths do not count, or a task would grant itself whatever it names |
+| A city's directory is hidden as a whole | `city init --dir .` beside the script | Only its generated secrets, if a model names the directory |
+| Search four levels, once | A deeper city, or one created later | Deeper while the tree is small, and again while the node runs |
+
+The repeated search looks through `/proc/PID/root` at what the tasks see. So it needs no record of what is hidden, and
+finds a secret whose mount was lost when the file was replaced. inotify would need a watch per directory. The secret is
+readable until the next search; only a user of their own for tasks closes that gap, and only outside the shared paths.

@@ -18,47 +18,95 @@ import java.util.stream.Stream;
 record ModelPaths(Model model, Path workingDirectory) {
     private static final Set<String> PROGRAM_DIRECTORY_NAMES = Set.of("bin", "sbin", "shims");
     private static final String WORD_SEPARATORS = "[\\s=:,;'\"<>()]+";
-    private static final int MAX_SHEBANG_BYTES = 256;
+    private static final int MAX_SCRIPT_BYTES = 16 * 1024;
+    /** Naming a file there is no reason to share the directory. */
+    private static final Set<String> SYSTEM_DIRECTORIES =
+            Set.of("/", "/boot", "/etc", "/home", "/opt", "/run", "/usr", "/var", "/var/lib");
 
-    /** Lists the installations, such as virtual environments, of the command's programs and of the model's {@code PATH}. */
+    /** Lists the installations, such as virtual environments, of the programs that the command or {@code PATH} leads to. */
     List<Path> listProgramPaths() throws IOException {
         String name = model.command().getFirst();
         // A node that bid on a model whose program is missing would attract tasks that can only fail.
-        Path program = findProgram(name)
-                .orElseThrow(() -> new InvalidInputException(
-                        "process_executor: a command's program is not an executable file: " + name));
+        if (findProgram(name).isEmpty()) {
+            throw new InvalidInputException("process_executor: a command's program is not an executable file: " + name);
+        }
         List<Path> files = new ArrayList<>();
-        for (String word : splitWords(Stream.concat(model.command().stream(), readShebang(program).stream()))) {
-            Path file = findProgram(word).orElse(null);
-            if (file != null) {
-                files.addAll(listLinkChain(file));
+        for (Path file : listNamedFiles(model.command().stream())) {
+            files.addAll(listLinkChain(file));
+            for (Path program : listNamedFiles(readScript(file).lines())) {
+                if (isProgramDirectory(program.resolveSibling(""))) {
+                    files.addAll(listLinkChain(program));
+                }
             }
         }
-        return Stream.concat(
-                        files.stream().flatMap(file -> widenToParent(file).stream()),
-                        splitSearchPath(model.getEnvironment().getOrDefault("PATH", "")))
-                .flatMap(ModelPaths::widenToInstallation)
+        return Stream.of(
+                        files.stream().map(file -> file.resolveSibling("")),
+                        splitSearchPath(getSearchPath()),
+                        // The packages of "pip install --user".
+                        Stream.of(PrivatePaths.getHome().resolve(".local/lib")))
+                .flatMap(paths -> paths)
+                .map(ModelPaths::widenToInstallation)
                 .filter(path -> Files.exists(path) && !isGeneralDirectory(path))
+                .distinct()
                 .toList();
     }
 
-    /** Lists each directory that an argument or a variable names, and the directory of each file. */
-    List<Path> listDataPaths() {
+    /** Lists each existing path that an argument or a variable names, and the directory that has or will have it. */
+    List<Path> listDataPaths() throws IOException {
         Stream<String> variables = model.getEnvironment().entrySet().stream()
                 .filter(variable -> !variable.getKey().equals("PATH"))
                 .map(variable -> variable.getValue());
-        return splitWords(Stream.concat(model.command().stream().skip(1), variables)).stream()
-                .filter(word -> word.contains("/"))
+        List<Path> paths = new ArrayList<>();
+        for (Path path : listNamedPaths(Stream.concat(model.command().stream(), variables))) {
+            Path existing = path;
+            while (!Files.exists(existing)) {
+                existing = existing.resolveSibling("");
+            }
+            for (Path link : listLinkChain(existing)) {
+                Path directory = Files.isDirectory(link) ? link : link.resolveSibling("");
+                for (Path candidate : isProgramDirectory(directory) ? List.<Path>of() : List.of(directory, link)) {
+                    if (!isSystemDirectory(candidate) && !isSystemDirectory(candidate.toRealPath())) {
+                        paths.add(candidate);
+                    }
+                }
+            }
+        }
+        return paths;
+    }
+
+    private List<Path> listNamedPaths(Stream<String> texts) {
+        return texts.flatMap(this::splitWords)
+                // The second kind is the rest of a URL.
+                .filter(word -> word.contains("/") && !word.startsWith("//"))
                 .map(word -> workingDirectory.resolve(word).normalize())
-                .flatMap(path -> Files.isDirectory(path) ? Stream.of(path) : widenToParent(path).stream())
-                .filter(path -> !isGeneralDirectory(path))
                 .toList();
     }
 
+    private List<Path> listNamedFiles(Stream<String> texts) {
+        return texts.flatMap(text -> Stream.concat(Stream.of(text), Stream.of(text.split(WORD_SEPARATORS, -1))))
+                .distinct()
+                .flatMap(word -> Stream.concat(
+                        findProgram(word).stream(),
+                        Stream.of(workingDirectory.resolve(word).normalize())))
+                .filter(Files::isRegularFile)
+                .distinct()
+                .toList();
+    }
+
+    /** Splits a text such as {@code --model=/data/x} or a shell script, but not a path that has such characters. */
+    private Stream<String> splitWords(String text) {
+        String value = text.replaceFirst("^[\\w-]+=", "");
+        return Files.isDirectory(workingDirectory.resolve(value).resolveSibling(""))
+                ? Stream.of(value)
+                : Stream.of(value.split(WORD_SEPARATORS, -1));
+    }
+
+    private String getSearchPath() {
+        return model.getEnvironment().getOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
+    }
+
     private Optional<Path> findProgram(String name) {
-        String searchPath =
-                model.getEnvironment().getOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
-        return (name.contains("/") ? Stream.of(workingDirectory) : splitSearchPath(searchPath))
+        return (name.contains("/") ? Stream.of(workingDirectory) : splitSearchPath(getSearchPath()))
                 .map(directory -> directory.resolve(name).normalize())
                 .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
                 .findFirst();
@@ -69,23 +117,16 @@ record ModelPaths(Model model, Path workingDirectory) {
                 .map(directory -> workingDirectory.resolve(directory).normalize());
     }
 
-    /** Returns each text whole, and the parts of one such as {@code --model=/data/x} or a shell script. */
-    private static List<String> splitWords(Stream<String> texts) {
-        return texts.flatMap(text -> Stream.concat(Stream.of(text), Stream.of(text.split(WORD_SEPARATORS, -1))))
-                .distinct()
-                .toList();
-    }
-
-    private static Optional<String> readShebang(Path program) {
-        try (InputStream input = Files.newInputStream(program)) {
-            return new String(input.readNBytes(MAX_SHEBANG_BYTES), ISO_8859_1)
-                    .lines()
-                    .findFirst()
-                    .filter(line -> line.matches("#!\\p{Print}+"))
-                    .map(line -> line.substring("#!".length()));
+    /** Returns the beginning of a script, in ASCII, or an empty text for any other file. */
+    private static String readScript(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            String text = new String(input.readNBytes(MAX_SCRIPT_BYTES), ISO_8859_1);
+            return text.startsWith("#!") || file.toString().endsWith(".sh")
+                    ? text.replaceAll("^#!|[^\\p{Print}\\n]", " ")
+                    : "";
         } catch (IOException _) {
             // A binary need not be readable.
-            return Optional.empty();
+            return "";
         }
     }
 
@@ -102,27 +143,24 @@ record ModelPaths(Model model, Path workingDirectory) {
         return chain;
     }
 
-    private static Stream<Path> widenToInstallation(Path path) {
-        if (!PROGRAM_DIRECTORY_NAMES.contains(String.valueOf(path.getFileName()))) {
-            return Stream.of(path);
-        }
+    private static boolean isProgramDirectory(Path directory) {
+        return PROGRAM_DIRECTORY_NAMES.contains(String.valueOf(directory.getFileName()));
+    }
+
+    private static Path widenToInstallation(Path directory) {
+        Path parent = directory.resolveSibling("");
         // The rest of ~/.local holds the user's data.
-        return path.endsWith(".local/bin") ? Stream.of(path, path.resolveSibling("lib")) : widenToParent(path).stream();
+        return isProgramDirectory(directory) && !isGeneralDirectory(parent) && !parent.endsWith(".local")
+                ? parent
+                : directory;
     }
 
-    /** Returns the parent if it is specific to the model, and otherwise {@code path} if that exists. */
-    private static Optional<Path> widenToParent(Path path) {
-        Path parent = path.resolveSibling("");
-        return parent.getNameCount() > 1 && Files.isDirectory(parent) && !isGeneralDirectory(parent)
-                ? Optional.of(parent)
-                : Optional.of(path).filter(Files::exists);
-    }
-
-    /** Naming the home directory, a temporary directory or a device is no reason to share it. */
     private static boolean isGeneralDirectory(Path path) {
-        return Path.of(System.getProperty("user.home")).startsWith(path)
-                || path.getNameCount() == 0
-                || TaskFileSystem.isTemporary(path)
+        return isSystemDirectory(path) || path.equals(PrivatePaths.getHome()) || TaskFileSystem.isTemporary(path);
+    }
+
+    private static boolean isSystemDirectory(Path path) {
+        return SYSTEM_DIRECTORIES.contains(path.toString())
                 || (!path.startsWith("/dev/shm")
                         && Stream.of("/dev", "/proc", "/sys").anyMatch(path::startsWith));
     }

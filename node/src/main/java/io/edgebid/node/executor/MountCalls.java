@@ -29,6 +29,7 @@ final class MountCalls {
     private static final long MOUNT_ATTR_RDONLY = 1;
     private static final long MOUNT_ATTR_IDMAP = 0x100000;
     private static final long MS_NOSUID_NODEV = 2 | 4;
+    private static final long MS_SHARED = 1 << 20;
     private static final long O_RDONLY = 0;
 
     private MountCalls() {}
@@ -55,12 +56,17 @@ final class MountCalls {
 
     /** Leaves the mounts below {@code path} as they are. */
     static void setReadOnly(Path path) throws IOException {
-        setAttributes(AT_FDCWD, toAddress(path), 0, MOUNT_ATTR_RDONLY, 0);
+        setAttributes(AT_FDCWD, toAddress(path), 0, MOUNT_ATTR_RDONLY, 0, 0);
     }
 
     /** Makes the owners in a detached tree appear as {@code userNamespace} maps them. */
     static void mapOwners(int tree, int userNamespace) throws IOException {
-        setAttributes(tree, toAddress(""), AT_EMPTY_PATH, MOUNT_ATTR_IDMAP, userNamespace);
+        setAttributes(tree, toAddress(""), AT_EMPTY_PATH, MOUNT_ATTR_IDMAP, 0, userNamespace);
+    }
+
+    /** Makes later mounts appear in the namespaces that are copied from this one, and not in the host's. */
+    static void propagateLaterMounts() throws IOException {
+        setAttributes(AT_FDCWD, toAddress("/"), AT_RECURSIVE, 0, MS_SHARED, 0);
     }
 
     static int openFile(Path path) throws IOException {
@@ -71,10 +77,11 @@ final class MountCalls {
         callFunction("umask", mask);
     }
 
-    private static void setAttributes(long descriptor, long path, long flags, long attributes, long userNamespace)
+    private static void setAttributes(
+            long descriptor, long path, long flags, long attributes, long propagation, long userNamespace)
             throws IOException {
         // A struct mount_attr: the attributes to set and to clear, the propagation, and the user namespace.
-        MemorySegment values = Arena.global().allocateFrom(JAVA_LONG, attributes, 0, 0, userNamespace);
+        MemorySegment values = Arena.global().allocateFrom(JAVA_LONG, attributes, 0, propagation, userNamespace);
         callFunction("syscall", SYS_MOUNT_SETATTR, descriptor, path, flags, values.address(), values.byteSize());
     }
 

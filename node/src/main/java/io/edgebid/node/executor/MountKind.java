@@ -6,7 +6,7 @@ enum MountKind {
     HIDDEN,
     /** As {@link #HIDDEN}, but a writable directory in memory. */
     TEMPORARY,
-    /** The host's files, with the rights of the node's user. */
+    /** The host's files, with the rights of the node's user, or under root of their owner. */
     SHARED,
     /** As {@link #SHARED}, but read-only. */
     READ_ONLY,

@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 
 /**
@@ -16,7 +18,7 @@ public final class MountsMain {
     private final List<Step> mountSteps = new ArrayList<>();
     private final List<Step> linkSteps = new ArrayList<>();
     private final List<Step> readOnlySteps = new ArrayList<>();
-    private int ownerMapping = -1;
+    private final Map<List<String>, Integer> namespacesByIdMaps = new HashMap<>();
 
     private interface Action {
         void run() throws IOException;
@@ -51,6 +53,7 @@ public final class MountsMain {
                 }
             }
         }
+        MountCalls.propagateLaterMounts();
     }
 
     private void prepareMount(MountKind kind, Path path) throws IOException {
@@ -75,9 +78,9 @@ public final class MountsMain {
 
     private int cloneForTasks(Path path) throws IOException {
         int tree = MountCalls.cloneTree(path);
-        if (TaskUser.isSeparate() && TaskUser.readOwner(path) == 0) {
+        if (TaskUser.isSeparate() && TaskUser.readOwner(path) != TaskUser.NOBODY) {
             try {
-                MountCalls.mapOwners(tree, getOwnerMapping());
+                MountCalls.mapOwners(tree, getOwnerMapping(path));
             } catch (IOException e) {
                 System.err.printf(
                         "edgebid: tasks run as nobody and have only that user's rights in %s, whose file system cannot map owners: %s%n",
@@ -87,23 +90,36 @@ public final class MountsMain {
         return tree;
     }
 
-    /** Returns a user namespace under which root's files appear as nobody's. */
-    private int getOwnerMapping() throws IOException {
-        if (ownerMapping < 0) {
+    /** Returns a user namespace under which the files of the owner of {@code path} appear as nobody's. */
+    private int getOwnerMapping(Path path) throws IOException {
+        List<String> idMaps =
+                List.of(formatIdMap(TaskUser.readOwner(path)), formatIdMap((int) Files.getAttribute(path, "unix:gid")));
+        Integer namespace = namespacesByIdMaps.get(idMaps);
+        if (namespace == null) {
             Process holder = Namespaces.startUserNamespace();
             try {
                 Namespaces.waitForEcho(holder);
                 Path process = Path.of("/proc/" + holder.pid());
-                for (String file : List.of("uid_map", "gid_map")) {
-                    Files.writeString(
-                            process.resolve(file), "0 %d 1\n1 1 %d\n".formatted(TaskUser.NOBODY, TaskUser.NOBODY - 1));
-                }
-                ownerMapping = MountCalls.openFile(process.resolve("ns/user"));
+                Files.writeString(process.resolve("uid_map"), idMaps.getFirst());
+                Files.writeString(process.resolve("gid_map"), idMaps.getLast());
+                namespace = MountCalls.openFile(process.resolve("ns/user"));
+                namespacesByIdMaps.put(idMaps, namespace);
             } finally {
                 holder.destroyForcibly();
             }
         }
-        return ownerMapping;
+        return namespace;
+    }
+
+    /** Maps {@code id} to nobody, and every other id below nobody's to itself. */
+    private static String formatIdMap(int id) {
+        return "%d %d 1\n".formatted(id, TaskUser.NOBODY)
+                + formatIdentityRange(0, Math.min(id, TaskUser.NOBODY))
+                + formatIdentityRange(id + 1, TaskUser.NOBODY);
+    }
+
+    private static String formatIdentityRange(int start, int end) {
+        return start < end ? "%1$d %1$d %2$d\n".formatted(start, end - start) : "";
     }
 
     private static void createMountPoint(Path path, boolean directory) throws IOException {

@@ -75,6 +75,26 @@ final class Namespaces {
                 command);
     }
 
+    /** Runs {@code command} to its end, with the right to mount. Its errors go to the node's log. */
+    static void runInNamespaceOf(long creatorPid, List<String> command) throws IOException {
+        int status = createJvmBuilder(wrapInNamespaceOf(creatorPid, command))
+                .start()
+                .onExit()
+                .join()
+                .exitValue();
+        if (status != 0) {
+            throw new IOException(command.getFirst() + " exited with status " + status);
+        }
+    }
+
+    /** As {@link MountKind#HIDDEN}. {@link MountsMain} cannot run twice, since its mounts may hide its own classes. */
+    static List<String> createHideCommand(Path path, boolean directory) throws IOException {
+        return joinWords(
+                List.of(findProgram("mount"), "--no-mtab"),
+                directory ? List.of("-t", "tmpfs", "-o", "ro,mode=755", "edgebid") : List.of("--bind", "/dev/null"),
+                List.of(path.toString()));
+    }
+
     /** Returns a builder for a process that gets neither the node's environment nor the signals from its terminal. */
     static ProcessBuilder createDetachedBuilder(List<String> command) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(joinWords(List.of(findProgram("setsid")), command));

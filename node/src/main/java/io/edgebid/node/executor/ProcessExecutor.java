@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -84,6 +85,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                     e);
         }
         requirements.listDeviceWarnings().forEach(LOG::warn);
+        new SecretScanner(fileSystem, watchdog).start();
         monitor.start(ports -> executeUnlessClosed(() -> resources.updateForeignPorts(ports)));
     }
 
@@ -150,8 +152,12 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     }
 
     private void executeUnlessClosed(Runnable action) {
-        if (!watchdog.isClosed()) {
-            loop.execute(action);
+        try {
+            if (!watchdog.isClosed()) {
+                loop.execute(action);
+            }
+        } catch (RejectedExecutionException _) {
+            // A node that stops closes its loop first.
         }
     }
 

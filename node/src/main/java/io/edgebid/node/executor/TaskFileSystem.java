@@ -27,6 +27,8 @@ final class TaskFileSystem {
     private static final int STICKY = 0b1_000_000_000;
     private static final int OTHERS_READ = 0b100;
     private static final int OTHERS_EXECUTE = 0b001;
+    /** A task has no reason to write there, whatever its command names. */
+    private static final List<String> READ_ONLY_TREES = List.of("/boot", "/etc", "/usr");
 
     private final ProcessExecutorConfig config;
     private final Path configDirectory;
@@ -69,7 +71,7 @@ final class TaskFileSystem {
 
     /** Returns the mounts, each before those below it. */
     NavigableMap<Path, MountKind> planMounts() throws IOException {
-        Set<Path> declaredPaths = addDeclaredShares();
+        addDeclaredShares();
         for (Model model : config.models().values()) {
             addModelShares(model);
         }
@@ -80,15 +82,33 @@ final class TaskFileSystem {
             }
         }
         mounts.putAll(shares);
+        Path home = PrivatePaths.getHome();
+        if (Files.isDirectory(home) && shares.containsKey(home.toRealPath())) {
+            PrivatePaths.listDotFiles(home.toRealPath()).forEach(path -> mounts.putIfAbsent(path, MountKind.HIDDEN));
+        }
         for (Path share : shares.keySet()) {
-            PrivatePaths.listSecretPaths(share).stream()
-                    .filter(path -> !declaredPaths.contains(path))
-                    .forEach(path -> mounts.put(path, MountKind.HIDDEN));
+            listSecrets(Path.of("/"), share).forEach(path -> mounts.put(path, MountKind.HIDDEN));
         }
         nodeDirectories.forEach(directory -> mounts.put(directory, MountKind.HIDDEN));
         NavigableMap<Path, MountKind> effective = removeRedundant(mounts);
         links.forEach(link -> effective.put(link, MountKind.LINK));
         return effective;
+    }
+
+    /** Called after {@link #planMounts}. */
+    List<Path> listWritableShares() {
+        return shares.keySet().stream()
+                .filter(share -> shares.get(share) == MountKind.SHARED && Files.isDirectory(share))
+                .toList();
+    }
+
+    /** Lists the secrets in {@code share}, as they appear below the root directory {@code root}. */
+    List<Path> listSecrets(Path root, Path share) {
+        Path hostRoot = Path.of("/");
+        return PrivatePaths.listSecretPaths(root.resolve(hostRoot.relativize(share))).stream()
+                .map(path -> hostRoot.resolve(root.relativize(path)))
+                .filter(path -> !shares.containsKey(path))
+                .toList();
     }
 
     static boolean isTemporary(Path path) {
@@ -111,9 +131,7 @@ final class TaskFileSystem {
         return directories;
     }
 
-    /** Returns the real paths of {@code shared_paths}. */
-    private Set<Path> addDeclaredShares() throws IOException {
-        Set<Path> realPaths = new HashSet<>();
+    private void addDeclaredShares() throws IOException {
         for (String name : requireNonNullElse(config.sharedPaths(), List.<String>of())) {
             Path path = resolvePath(name);
             if (!Files.exists(path) || path.getNameCount() == 0) {
@@ -121,27 +139,26 @@ final class TaskFileSystem {
                         "process_executor: shared_paths must exist and cannot be /, got " + path);
             }
             checkVisible(path.toRealPath().toString());
-            realPaths.add(path.toRealPath());
             addShare(path, MountKind.SHARED);
         }
         Path directory = workingDirectory.toRealPath();
         checkVisible(directory.toString());
         if (PrivatePaths.isWithinSecrets(directory)) {
             throw new InvalidInputException(
-                    "process_executor: working_directory is within the generated files of a city or a cluster, which tasks cannot see: "
+                    "process_executor: working_directory is within the generated files of a cluster, a machine or a client, which tasks cannot see: "
                             + directory);
         }
         if (directory.getNameCount() > 0) {
             addShare(workingDirectory, MountKind.SHARED);
         }
-        return realPaths;
     }
 
     private void addModelShares(Model model) throws IOException {
         model.command().forEach(this::checkVisible);
         ModelPaths paths = new ModelPaths(model, workingDirectory);
         for (Path path : paths.listDataPaths()) {
-            addDerivedShare(path, MountKind.SHARED);
+            boolean readOnly = READ_ONLY_TREES.stream().anyMatch(path.toRealPath()::startsWith);
+            addDerivedShare(path, readOnly ? MountKind.READ_ONLY : MountKind.SHARED);
         }
         for (Path path : paths.listProgramPaths()) {
             addDerivedShare(path, MountKind.READ_ONLY);
@@ -153,8 +170,11 @@ final class TaskFileSystem {
         if (nodeDirectories.stream().anyMatch(realPath::startsWith) || PrivatePaths.isWithinSecrets(realPath)) {
             return;
         }
-        // A share gives a separate user root's rights, which a path that everyone can read does not need.
-        if (separateUser && hasMode(realPath, OTHERS_READ) && findClosedAncestor(realPath) == null) {
+        // A share gives a separate user the owner's rights, which it does not need for these.
+        if (separateUser
+                && findClosedAncestor(realPath) == null
+                && (TaskUser.readOwner(realPath) == TaskUser.NOBODY
+                        || (kind == MountKind.READ_ONLY && hasMode(realPath, OTHERS_READ)))) {
             addLink(path);
         } else {
             addShare(path, kind);
@@ -164,7 +184,7 @@ final class TaskFileSystem {
     private void addShare(Path path, MountKind kind) throws IOException {
         // Everyone can write there already, and it holds the files of unrelated programs.
         if (!(separateUser && isTemporary(path))) {
-            shares.putIfAbsent(path.toRealPath(), kind);
+            shares.merge(path.toRealPath(), kind, (earlier, later) -> earlier == MountKind.SHARED ? earlier : later);
         }
         addLink(path);
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +28,12 @@ final class Watchdog implements AutoCloseable {
 
     /** Every task sees the file system with {@code mounts} over it. */
     Watchdog(NavigableMap<Path, MountKind> mounts) {
-        this.mounts = mounts;
+        this.mounts = new ConcurrentSkipListMap<>(mounts);
+    }
+
+    /** Takes effect in the namespace of the next watchdog process. */
+    void addMount(Path path, MountKind kind) {
+        mounts.put(path, kind);
     }
 
     void start() throws IOException {

@@ -23,7 +23,8 @@ public final class WatchdogMain {
         try {
             // The echo shows that both parent death signals are set.
             Namespaces.waitForEcho(creator);
-            createMounts(creator, List.of(mountArguments));
+            Namespaces.runInNamespaceOf(
+                    creator.pid(), Namespaces.createJavaCommand(MountsMain.class, List.of(mountArguments)));
             replies.writeByte(0);
             replies.flush();
             for (long deadlineNanos = requests.readLong(); creator.isAlive(); deadlineNanos = requests.readLong()) {
@@ -34,17 +35,6 @@ public final class WatchdogMain {
         } catch (IOException _) {
             // The node has exited, or a child has and printed why.
             creator.destroyForcibly();
-        }
-    }
-
-    private static void createMounts(Process creator, List<String> mountArguments)
-            throws IOException, InterruptedException {
-        List<String> command = Namespaces.createJavaCommand(MountsMain.class, mountArguments);
-        if (Namespaces.createJvmBuilder(Namespaces.wrapInNamespaceOf(creator.pid(), command))
-                        .start()
-                        .waitFor()
-                != 0) {
-            throw new IOException("cannot create the mounts");
         }
     }
 }
