@@ -19,9 +19,9 @@ def check_health(checker):
             slots = broken_slots.get(get_machine(event))
             checker.require(slots and {*(event.get("slots") or slots)} & {*slots}, "health.needless_quarantine", event)
     victim_counts = collections.Counter()
-    for task_id, task in checker.tasks.items():
+    for task_id in checker.tasks:
         failures = group_by((event for event in checker.events[task_id] if event["type"] == "failed"), get_machine)
-        if not task.get("parameters", "").endswith("crash"):
+        if not checker.always_fails(task_id):
             check_failures(checker, task_id, failures)
             victim_counts.update(machine for machine, events in failures.items() if len(events) > 1)
     quarantines = {get_machine(event) for event in checker.events[None] if event["type"] == "quarantined"}

@@ -42,7 +42,8 @@ def check_processes(checker, commits):
         for view in call["answer"]["tasks"]:
             tokens = [report["fencing_token"] for report in reports_by_task[view["id"]]
                       if report["start_us"] <= call["answered_us"] and call["sent_us"] - SECOND_US // 4 <= report["end_us"]]
-            checker.require(tokens == [view["fencing_token"]] * (view["state"] == "running"), "P2.process_count", view, tokens)
+            is_working = view["state"] == "running" and not checker.always_fails(view["id"])
+            checker.require(tokens == [view["fencing_token"]] * is_working, "P2.process_count", view, tokens)
             checker.require(checker.tasks[view["id"]]["parameters"] not in json.dumps(view), "process.parameters_returned", view)
     checker.findings.figures["task_process_count"] = len(reports)
 

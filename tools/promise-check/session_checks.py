@@ -160,6 +160,9 @@ class SessionChecker:
         return [decision for decision in self.decisions[task]
                 if (decision["op"], decision["answer"]["outcome"]) == ("submit", "placed")]
 
+    def always_fails(self, task_id):
+        return self.tasks[task_id].get("parameters", "").endswith("crash")
+
     def _was_in_flight(self, site, line):
         """Returns whether the ledger line follows a lost quorum, at whose start its task was being placed."""
         intervals = [(call["sent_us"], call["answered_us"]) for call in self.record.calls
@@ -370,7 +373,7 @@ class SessionChecker:
             else:
                 self.require(all(run.end_us <= call["answered_us"] or view["state"] == "pending" for run in runs),
                              "P2.running_after_end", view, runs)
-            self.require(view["state"] != "pending" or task.get("parameters", "").endswith("crash") or not usage.has_room(task),
+            self.require(view["state"] != "pending" or self.always_fails(task_id) or not usage.has_room(task),
                          "P3.pending_despite_room", view, runs)
             self.require(view["state"] != "cancelling", "api.cancel_state", view, runs)
             if view["state"] in ("running", "pending"):
@@ -413,7 +416,7 @@ class SessionChecker:
             for task_id, task in self.tasks.items():
                 runs = self.executions[task_id]
                 # A failing task keeps its capacity between its executions.
-                is_failing = task.get("parameters", "").endswith("crash") and not any(
+                is_failing = self.always_fails(task_id) and not any(
                     event["type"] == "cancelled" for event in self.events[task_id])
                 for run, following in itertools.zip_longest(runs, runs[1:]):
                     end_us = (following.start_us if following else math.inf) if is_failing else run.end_us

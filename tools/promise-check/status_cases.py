@@ -226,6 +226,16 @@ class CaseChecker:
         for index, site in itertools.product(range(4), self.cluster.sites):
             self.expect_placed(f"new-{index}", site=site)
 
+    def check_intermittent_task(self):
+        """One task fails for 2.5 s every 66 s, as when its camera restarts, beside a healthy task on every machine."""
+        self.submit_task("intermittent", "intermittent")
+        for site, machine in itertools.product(self.cluster.sites, range(3)):
+            self.submit_task(f"healthy-{machine}", site=site, machine=machine)
+        time.sleep(215)
+        machines = self.list_quarantined_machines()
+        # One outage cannot be told from broken slots on the machines that the task has just left.
+        self.require(len(machines) <= 2, "health.needless_quarantine", machines)
+
     def check_drain(self):
         """Drains a machine whose tasks load for 8 s."""
         tasks = [f"task-{index}" for index in range(SLOT_COUNT)]
@@ -340,8 +350,8 @@ class CaseChecker:
 
 
 CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "broken_machine", "broken_slot",
-         "broken_site", "crash_loops", "shared_outage", "drain", "site_drain", "refusal_reasons", "cooldown", "shedding",
-         "priority", "remote_priority", "stored_refusals", "ended_tasks")
+         "broken_site", "crash_loops", "shared_outage", "intermittent_task", "drain", "site_drain", "refusal_reasons",
+         "cooldown", "shedding", "priority", "remote_priority", "stored_refusals", "ended_tasks")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")

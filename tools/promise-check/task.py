@@ -2,8 +2,8 @@
 
 Its parameters are the consumer's port and a behavior: `plain`, `ignore_sigterm`, `exit_once` (the first execution fails),
 `complete` (it ends the task itself), `fork` (a descendant in another session does the work, and ignores SIGTERM),
-`crash` (every execution fails), `load` (it is ready after 8 s), `hang` (never ready), or `stop` or `close_port` (after 2 s
-of work). It also fails on the slots that the file BROKEN_SLOTS_FILE lists.
+`crash` (every execution fails), `intermittent` (they fail for 2.5 s in every 66 s), `load` (it is ready after 8 s), `hang`
+(never ready), or `stop` or `close_port` (after 2 s of work). It also fails on the slots that BROKEN_SLOTS_FILE lists.
 """
 
 import json
@@ -18,13 +18,20 @@ STEP_PERIOD_S = 0.02
 FINAL_COUNT = 100
 LOAD_DURATIONS_S = {"load": 8, "hang": 3600}
 
+
+def exit_during_outage():
+    if behavior == "crash" or behavior == "intermittent" and time.time() % 66 < 2.5:
+        sys.exit(3)
+
+
 assignment = json.loads(sys.stdin.buffer.readline())
 consumer_port, behavior = assignment["parameters"].split()
 count = int(assignment["checkpoint"] or 0)
 broken_slots_file = os.environ.get("BROKEN_SLOTS_FILE")
 broken_slots = json.loads(pathlib.Path(broken_slots_file).read_text()) if broken_slots_file else []
-if behavior == "crash" or {*broken_slots} & {*assignment["slots"]}:
+if {*broken_slots} & {*assignment["slots"]}:
     sys.exit(3)
+exit_during_outage()
 time.sleep(LOAD_DURATIONS_S.get(behavior, 0))
 listener = socket.create_server(("127.0.0.1", assignment["port"])) if behavior == "close_port" else None
 signals = []
@@ -39,6 +46,7 @@ consumer = socket.create_connection(("127.0.0.1", int(consumer_port)))
 consumer.sendall(json.dumps(assignment).encode() + b"\n")
 print("edgebid:ready", flush=True)
 while not signals or behavior in ("ignore_sigterm", "fork"):
+    exit_during_outage()
     count += 1
     consumer.sendall(b"%d %d\n" % (time.time_ns() // 1000, count))
     try:
