@@ -36,6 +36,8 @@ allowed slot, and the loser's failure would count against the machine.
   two machines of a site still looks like bad hardware; only sending the task back could tell, and a trial repairs it.
 - *Measuring the time to failure between failures.* It included healthy executions in between, so a machine was quarantined
   with 9 s instead of 0.1 s, and trials of 20 s never sufficed (3 of the first 285 seeds with defects). It is now the failed execution's own time.
+- *Avoiding machines only.* With every machine of its origin broken, a task failed on two, worked at another site, and was then
+  returned to the third: 12 s without results. It now avoids a site at which it has failed and not worked since.
 - *Forgetting nothing.* A task that fails everywhere during an outage may come to rest on a machine that really is bad, with
   every other one in its history. It now forgets one machine every fourth failure.
 

@@ -3,6 +3,7 @@ package io.edgebid.core.health;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureHistoryOrBuilder;
 import io.edgebid.core.proto.FailureLocation;
+import io.edgebid.core.proto.MoveCause;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -80,6 +81,21 @@ public final class FailureHistories {
                 >= MAX_SUSPECT_COUNT;
     }
 
+    /**
+     * Returns whether the task stays away from the whole site, whose untried machines may be broken alike. A task that works
+     * risks nothing for a move that it can do without, and a pending one tries the other sites first.
+     */
+    public static boolean avoidsSite(FailureHistory history, String site, MoveCause cause) {
+        long count = history.getLocationsList().stream()
+                .filter(location -> location.getSite().equals(site) && !location.getSiteWorks())
+                .count();
+        return switch (cause) {
+            case MOVE_CAUSE_RECALL, MOVE_CAUSE_LATENCY, MOVE_CAUSE_FAILURE -> false;
+            case MOVE_CAUSE_RECOVERY -> count >= MAX_SUSPECT_COUNT;
+            default -> count > 0;
+        };
+    }
+
     public static @Nullable FailureLocation findLocation(FailureHistoryOrBuilder history, String site, int machine) {
         for (FailureLocation location : history.getLocationsList()) {
             if (location.getMachine() == machine && location.getSite().equals(site)) {
@@ -104,15 +120,19 @@ public final class FailureHistories {
     /** Returns the history of a task that works at {@code position}. */
     public static FailureHistory recordSuccess(FailureHistory history, Position position) {
         // Working where it failed shows that no location mattered.
-        return hasFailedAt(history, position)
-                ? history.toBuilder()
-                        .clearWidespread()
-                        .clearLocations()
-                        .addAllLocations(history.getLocationsList().stream()
-                                .filter(location -> location.getFailureCount() == 0)
-                                .toList())
-                        .build()
-                : closeLocations(history);
+        boolean blameless = hasFailedAt(history, position);
+        return history.toBuilder()
+                .clearWidespread()
+                .clearLocations()
+                .addAllLocations(history.getLocationsList().stream()
+                        .filter(location -> !blameless || location.getFailureCount() == 0)
+                        .map(location -> location.toBuilder()
+                                .clearFailureCount()
+                                .setSiteWorks(location.getSiteWorks()
+                                        || location.getSite().equals(position.site()))
+                                .build())
+                        .toList())
+                .build();
     }
 
     /** Drops what no longer matters once the task's running time is {@code elapsedMs}. */
@@ -160,6 +180,7 @@ public final class FailureHistories {
                         || position.slots().isEmpty()
                         || slots.size() > MAX_SLOT_COUNT
                         || (earlier != null && Collections.disjoint(earlier.getSlotsList(), position.slots())))
+                .clearSiteWorks()
                 .clearSlots()
                 .addAllSlots(slots.size() > MAX_SLOT_COUNT ? List.of() : slots)
                 .setExecutionId(failure.executionId())

@@ -86,7 +86,7 @@ final class StatusReporter {
             return "";
         }
         // Not the current absence: its end would go unreported if it began and ended between two ticks.
-        if (absentMachines.contains(reservation.getMachine())) {
+        if (absentMachines.contains(reservation.getMachine()) || workers.isShuttingDown(reservation.getMachine())) {
             return "machine %d of site %s is silent or shutting down"
                     .formatted(reservation.getMachine(), context.getSiteId());
         }
@@ -100,7 +100,7 @@ final class StatusReporter {
             return "it is waiting to restart after a failure";
         }
         if (!SiteLeases.allowsStart(context, siteLeases, reservation)) {
-            return "site %s is waiting for a lease from the origin".formatted(context.getSiteId());
+            return "it is waiting to start until site %s has a lease from the origin".formatted(context.getSiteId());
         }
         return reservation.getExecutionId() == 0 ? "it is waiting to restart" : "";
     }

@@ -282,6 +282,10 @@ public final class WorkerLeases {
         return isSilent(machine) && !isPresent(sessionsByMachine.get(machine));
     }
 
+    public boolean isShuttingDown(int machine) {
+        return sessionsByMachine.get(machine).shuttingDown;
+    }
+
     /** Returns whether no process holds the lease of the machine's node. */
     public boolean isDead(int machine) {
         return context.getLedger().findWorker(sessionsByMachine.get(machine).node) == null;

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.health.FailureHistories;
 import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
@@ -84,6 +85,9 @@ public final class CapacityPolicy {
             return new Admission.Declined(DeclineReason.DECLINE_REASON_DRAINING);
         }
 
+        if (avoidsSite(terms)) {
+            return new Admission.Declined(DeclineReason.DECLINE_REASON_FAILED);
+        }
         if (isAtTaskLimit(origin)) {
             return new Admission.Declined(DeclineReason.DECLINE_REASON_TASK_LIMIT);
         }
@@ -121,7 +125,12 @@ public final class CapacityPolicy {
 
     /** Returns whether the machine would take the task if it had the room. */
     public boolean canRun(int machine, AnnouncementOrBuilder terms) {
-        return selector.canRun(machine, terms);
+        return selector.canRun(machine, terms) && !avoidsSite(terms);
+    }
+
+    private boolean avoidsSite(AnnouncementOrBuilder terms) {
+        return terms.hasFailures()
+                && FailureHistories.avoidsSite(terms.getFailures(), context.getSiteId(), terms.getCause());
     }
 
     private boolean lacksModel(int machine, TaskSpec spec) {

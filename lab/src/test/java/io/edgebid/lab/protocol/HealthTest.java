@@ -23,6 +23,8 @@ import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.executor.FaultInjector.Fault;
@@ -37,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HealthTest extends AbstractProtocolTest {
     private static final Fault CRASH = new Fault(0, Timing.fromMillis(100));
     private static final int BAD_MACHINE = 0;
+    private static final SitePolicy RETURNING = new SitePolicy(0.9, 0.8, null, null, null, 1.0, null);
 
     @Test
     void taskLeavesABadMachineWhichIsQuarantinedUntilItWorks() {
@@ -113,9 +116,9 @@ class HealthTest extends AbstractProtocolTest {
 
     @Test
     void taskLeavesASiteWhereItFailsAndIsNotSentBack() {
-        SitePolicy returning = new SitePolicy(0.9, 0.8, null, null, null, 1.0, null);
+
         city = CityFixture.builder()
-                .addSite(createSiteWithPolicy(ORIGIN, 4, returning))
+                .addSite(createSiteWithPolicy(ORIGIN, 4, RETURNING))
                 .addSites(HOST, SPARE)
                 .startCity();
         injectFault(ORIGIN, (_, _) -> true);
@@ -133,6 +136,28 @@ class HealthTest extends AbstractProtocolTest {
         city.listNodes(host).forEach(SimulatedNode::kill);
         city.advanceMillis(20_000);
         assertExecutionSites(TASK, ORIGIN, ORIGIN, ORIGIN, host, host.equals(HOST) ? SPARE : HOST);
+    }
+
+    @Test
+    void workingTaskDoesNotReturnToTheUntriedMachinesOfABrokenSite() {
+        startCityWithReturns();
+        injectFault(ORIGIN, (_, _) -> true);
+        city.submitTask(ORIGIN, createTask(TASK));
+
+        city.advanceMillis(60_000);
+
+        assertExecutionSites(TASK, ORIGIN, ORIGIN, ORIGIN, ORIGIN, HOST);
+    }
+
+    @Test
+    void taskReturnsToASiteAtWhichItHasWorkedSinceItFailed() {
+        startCityWithReturns();
+        quarantineBadMachine();
+
+        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        city.advanceMillis(5000);
+
+        assertRunningAt(TASK, ORIGIN);
     }
 
     @Test
@@ -213,6 +238,14 @@ class HealthTest extends AbstractProtocolTest {
         city.advanceMillis(20_000);
 
         assertThat(city.getSite(ORIGIN).getQuarantinedMachineCount()).isEqualTo(3);
+    }
+
+    private void startCityWithReturns() {
+        city = CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(5, 4, 16_384)))
+                        .withPolicy(RETURNING))
+                .addSites(HOST)
+                .startCity();
     }
 
     private void quarantineBadMachine() {
