@@ -5,7 +5,7 @@ import collections
 import itertools
 import math
 
-from event_checks import ENDED_TYPES, get_placement, parse_time_us
+from event_checks import ENDED_TYPES, get_cause, get_placement, parse_time_us
 from records import SECOND_US
 
 # An origin notices a silent host after 2 s, and a site a silent machine when its worker lease of 3 s is over.
@@ -24,6 +24,8 @@ def apply_event(status, event):
     kind = event["type"]
     if kind in ("host_unreachable", "host_reachable"):
         return Status(status.states, False, kind == "host_unreachable")
+    if (kind, get_cause(event), event.get("reason")) == ("refused", "submission", "deadline_exceeded"):
+        return NO_STATUS  # It can follow `placed`, if the winner's hold has expired.
     if kind not in STATES_BY_TYPE:
         return status
     keeps_host = kind not in ("placed", "resumed", "pending", *ENDED_TYPES)
@@ -94,9 +96,11 @@ def check_reachability(checker, call, view):
                         and since_us <= call["answered_us"], "status.needless_unreachable", call["sent_us"], view)
     if view["state"] == "running" and host != origin:
         for fault in checker.record.find_faults(call["sent_us"], call["answered_us"]):
+            if "in_force_us" not in fault:
+                continue  # It is intermittent, or shorter than a second.
             is_cut = (fault["action"] == "partition" and any({fault["site"], other} == {origin, host} for other in fault["others"])
                       or (fault["site"], fault["target"]) == (host, "all") and fault["action"] != "terminate")
-            start_us, end_us = fault.get("in_force_us", (0, 0))
+            start_us, end_us = fault["in_force_us"]
             # A new leader at the origin has to wait for the silence itself.
             start_us = max([start_us, *(other["end_us"] for other in checker.record.find_faults(start_us, call["sent_us"], origin)
                                         if other["nodes"] or other["action"] == "reload")])
