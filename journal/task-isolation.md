@@ -51,3 +51,7 @@ design broke 3 and 7 of them by its file rules, and let a task of the second rea
 The repeated search looks through `/proc/PID/root` at what the tasks see. So it needs no record of what is hidden, and
 finds a secret whose mount was lost when the file was replaced. inotify would need a watch per directory. The secret is
 readable until the next search; only a user of their own for tasks closes that gap, and only outside the shared paths.
+
+With pyenv or conda on `PATH`, the search at start-up took 165 to 269 ms, and the watchdog with its mounts 585 to 702 ms
+(three runs for each user, 32 cores, load average 26 from other work). `cluster up` for three nodes took 6.8, 8.0 and 7.4 s
+as root against the release's 5.7, 6.9 and 6.3 s, and 6.6, 6.5 and 6.8 s against 6.6, 7.0 and 5.9 s as another user.
