@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.api.NodeHealth.Reason;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.ReplicationMessage;
@@ -29,8 +30,10 @@ class InapplicableEntryTest {
         }
 
         assertThat(follower.getStatus().voter()).isFalse();
+        assertThat(follower.getStatus().notReadyReason()).isEqualTo(Reason.WITHDRAWN);
         assertThat(city.getSite("a").getFailureTolerance()).isZero();
         city.runUntil(() -> follower.getStatus().voter(), 35_000);
+        assertThat(follower.getStatus().notReadyReason()).isNull();
         assertThat(city.listExecutions("resident")).hasSize(1);
         assertThat(city.listRunningSites("resident")).containsExactly("a");
         city.assertSafety();
