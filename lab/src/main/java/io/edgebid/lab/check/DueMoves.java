@@ -28,7 +28,9 @@ public final class DueMoves {
             Submit submit = task.findSubmit();
             for (Execution execution : task.executions()) {
                 if (submit != null && execution.stopReason() == null && run.isRunningAtEnd(execution)) {
-                    finder.findDueMove(submit, execution).ifPresent(descriptions::add);
+                    finder.findDueMove(submit, execution)
+                            .filter(_ -> !run.isOutranked(submit))
+                            .ifPresent(descriptions::add);
                 }
             }
         }

@@ -5,6 +5,7 @@ import io.edgebid.core.model.Directory;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
 import io.edgebid.node.record.ExecutionLine;
 import io.edgebid.node.record.LedgerLine;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A run record arranged by task and by site. Tasks are keyed by id alone, which a scenario keeps unique. */
 public final class RunIndex {
@@ -82,6 +84,15 @@ public final class RunIndex {
 
     public Directory getDirectory() {
         return directory;
+    }
+
+    /** Returns whether a task with a higher priority is pending at the end, for which sites may keep their room from this one. */
+    boolean isOutranked(Submit submit) {
+        return getTasks().stream()
+                .filter(task ->
+                        task.isExpectedToRun() && task.executions().stream().noneMatch(this::isRunningAtEnd))
+                .flatMap(task -> Stream.ofNullable(task.findSubmit()))
+                .anyMatch(pending -> pending.getPriority() > submit.getPriority());
     }
 
     Declarations getDeclarations() {

@@ -7,14 +7,19 @@ import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
+import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a host tells an origin about a task that cannot produce results. */
 class HostStatusTest extends AbstractProtocolTest {
@@ -75,6 +80,31 @@ class HostStatusTest extends AbstractProtocolTest {
         PlacementStatus status = listStatuses(pushed).getFirst();
         assertThat(status.getNotReadyReason()).contains("after a failure");
         assertThat(status.getFailures().getFailureCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void executionThatItsLeadersShutdownHasStoppedIsNeverReportedReadyAgain(int maxStopMillis) {
+        city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
+        SimulatedNode leader = city.getLeader(HOST);
+        leader.getProcessModel().setMaxStopNanos(Timing.fromMillis(maxStopMillis));
+        SubmitTask.Builder submission = SubmitTask.newBuilder()
+                .setSpec(createTask(TASK))
+                .setHost(HOST)
+                .setMachine(leader.getId().index());
+        long fencingToken = sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(submission))
+                .getAnswer()
+                .getFencingToken();
+        city.advanceMillis(4000);
+        FrameCapture pushed = city.recordFrames(isFrom(HOST).and(hasMessage(SiteMessage::hasStatus)));
+
+        leader.shutDown();
+        city.advanceMillis(3000);
+
+        assertThat(listStatuses(pushed))
+                .isNotEmpty()
+                .noneMatch(status ->
+                        status.getPhase() == PLACEMENT_PHASE_READY && status.getFencingToken() == fencingToken);
     }
 
     private static List<PlacementStatus> listStatuses(FrameCapture capture) {

@@ -190,7 +190,8 @@ final class HealthPhase {
             for (int index = 0; index < machines.size(); index++) {
                 if (isQuarantined(machines.get(index)) && !machines.get(index).getDraining()) {
                     SubmitTask.Builder trial = createSubmission(1, 20_000).setMachine(index);
-                    trial.getSpecBuilder().setPriority(9);
+                    // No reserve keeps it out, and no watermark can move it away.
+                    trial.getSpecBuilder().setPriority(9).setLatencyLimitMs(1);
                     sendSubmission(site, trial);
                     coverage.recordIf(true, Coverage.Situation.TRIAL_AFTER_REPAIR);
                     failures.add("lasting_quarantine: repaired machine %d of site %s is {%s}"
