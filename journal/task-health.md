@@ -38,6 +38,8 @@ allowed slot, and the loser's failure would count against the machine.
   with 9 s instead of 0.1 s, and trials of 20 s never sufficed (3 of the first 285 seeds with defects). It is now the failed execution's own time.
 - *Avoiding machines only.* With every machine of its origin broken, a task failed on two, worked at another site, and was then
   returned to the third: 12 s without results. It now avoids a site at which it has failed and not worked since.
+- *Letting a task blame again and again.* One camera with an outage of 2.5 s every minute quarantined 3 of 9 healthy machines. A task
+  now blames once until it has run for an hour, and never a whole machine on which its model is still ready.
 - *Forgetting nothing.* A task that fails everywhere during an outage may come to rest on a machine that really is bad, with
   every other one in its history. It now forgets one machine every fourth failure.
 

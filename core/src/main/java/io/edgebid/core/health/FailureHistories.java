@@ -114,7 +114,9 @@ public final class FailureHistories {
 
     /** Lists what is to blame, now that the task works at {@code position}. */
     public static List<FailureLocation> listCulprits(FailureHistory history, Position position) {
-        return history.getWidespread() || hasFailedAt(history, position) ? List.of() : listOpenLocations(history);
+        return history.getWidespread() || history.getAccused() || hasFailedAt(history, position)
+                ? List.of()
+                : listOpenLocations(history);
     }
 
     /** Returns the history of a task that works at {@code position}. */
@@ -122,6 +124,8 @@ public final class FailureHistories {
         // Working where it failed shows that no location mattered.
         boolean blameless = hasFailedAt(history, position);
         return history.toBuilder()
+                .setAccused(
+                        history.getAccused() || !listCulprits(history, position).isEmpty())
                 .clearWidespread()
                 .clearLocations()
                 .addAllLocations(history.getLocationsList().stream()
@@ -138,8 +142,9 @@ public final class FailureHistories {
     /** Drops what no longer matters once the task's running time is {@code elapsedMs}. */
     public static FailureHistory expire(FailureHistory history, long elapsedMs) {
         long runMs = elapsedMs - history.getElapsedMs();
-        if (runMs >= AVOIDANCE_DURATION_MS && history.getLocationsCount() > 0) {
+        if (runMs >= AVOIDANCE_DURATION_MS && (history.getLocationsCount() > 0 || history.getAccused())) {
             return history.toBuilder()
+                    .clearAccused()
                     .clearFailureCount()
                     .clearWidespread()
                     .clearLocations()

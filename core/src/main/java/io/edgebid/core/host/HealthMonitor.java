@@ -14,6 +14,7 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -66,8 +67,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
     /** Quarantines the part of the location that no execution has since got ready on. */
     void handleAccusation(HealthMessage accusation) {
         FailureLocation accused = accusation.getLocation();
-        if (models.isWidespread(accusation.getModel())
-                && !hasWorkedSince(accusation.getModel(), accused.getExecutionId())) {
+        if (models.isWidespread(accusation.getModel()) && !hasWorkedSince(accusation, _ -> true)) {
             return;
         }
         List<ExecutionStatus> witnesses = streamProgress(accused.getMachine())
@@ -79,6 +79,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                         .noneMatch(status -> status.getSlotsList().contains(slot)))
                 .toList();
         boolean wholeMachine = accused.getWholeMachine()
+                && !hasWorkedSince(accusation, machine -> machine == accused.getMachine())
                 && witnesses.stream().allMatch(status -> status.getExecutionId() < accused.getExecutionId());
         quarantines.impose(accusation.toBuilder()
                 .setLocation(accused.toBuilder()
@@ -138,13 +139,14 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
         }
     }
 
-    /** Returns whether an execution of the model that started before {@code executionId} is still ready. */
-    private boolean hasWorkedSince(String model, long executionId) {
+    /** Returns whether an execution of the same model that started before the failed one is still ready on an included machine. */
+    private boolean hasWorkedSince(HealthMessage accusation, IntPredicate isIncluded) {
         return context.getLedger()
                 .getReservations()
-                .streamHosted(_ -> true)
-                .filter(reservation -> reservation.getExecutionId() < executionId
-                        && reservation.getSpec().getModel().equals(model))
+                .streamHosted(isIncluded)
+                .filter(reservation ->
+                        reservation.getExecutionId() < accusation.getLocation().getExecutionId()
+                                && reservation.getSpec().getModel().equals(accusation.getModel()))
                 .flatMap(reservation -> Stream.ofNullable(executions.findProgress(reservation)))
                 .anyMatch(ExecutionProgress::isReady);
     }

@@ -12,6 +12,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
+import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -125,7 +126,11 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(reservation -> !reservation.isHold()
                                 && reservation.isUnrequested()
                                 && new Interval(source.startUs(), untilUs).contains(reservation.getStartUs()))
-                || run.getDeclarations().mayPreventRestart(source, untilUs)
+                || (run.getDeclarations().mayPreventRestart(source, untilUs)
+                        && task.reservations().stream()
+                                .anyMatch(reservation -> !reservation.isHold()
+                                        && reservation.line().cause() == Cause.RECOVERY
+                                        && new Interval(source.endUs(), untilUs).contains(reservation.getStartUs())))
                 || OwedMove.listMoves(task, run.getClockErrorUs()).stream()
                         .anyMatch(owed -> !owed.request().equals(offload)
                                 && owed.request().scheduledUs() < untilUs

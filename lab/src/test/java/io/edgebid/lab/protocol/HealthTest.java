@@ -41,6 +41,8 @@ class HealthTest extends AbstractProtocolTest {
     private static final int BAD_MACHINE = 0;
     private static final SitePolicy RETURNING = new SitePolicy(0.9, 0.8, null, null, null, 1.0, null);
 
+    private int startCount;
+
     @Test
     void taskLeavesABadMachineWhichIsQuarantinedUntilItWorks() {
         city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
@@ -226,6 +228,28 @@ class HealthTest extends AbstractProtocolTest {
         city.advanceMillis(20_000);
 
         assertThat(listQuarantineEvents(ORIGIN)).isEmpty();
+    }
+
+    @Test
+    void taskWithRecurringOutagesBlamesSlotsOnceAndNoMachineThatRunsItsModel() {
+        city = CityFixture.builder().addSites(ORIGIN, HOST, SPARE).startCity();
+        List<String> sites = List.of(ORIGIN, HOST, SPARE);
+        sites.forEach(site -> IntStream.range(0, 3)
+                .forEach(machine -> city.submitPinnedTask(site, createTask(site + machine), machine)));
+        Fault outage = new Fault(Fault.NEVER, Timing.fromMillis(65_000));
+        sites.forEach(site -> city.listNodes(site)
+                .forEach(node -> node.getProcessModel().setFaults((_, _) -> ++startCount % 4 == 0 ? outage : CRASH)));
+
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.advanceMillis(300_000);
+
+        assertThat(sites)
+                .extracting(site -> city.getSite(site).getQuarantinedMachineCount())
+                .containsOnly(0);
+        assertThat(sites.stream()
+                        .mapToInt(site -> city.getSite(site).getQuarantinedSlotCount())
+                        .sum())
+                .isLessThanOrEqualTo(2);
     }
 
     @Test
