@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 public final class ProcessModel {
     private long maxStopNanos;
     private List<String> models = List.of();
+    private boolean runsProcesses;
     private FaultInjector faults = (_, _) -> Fault.NONE;
     private int maxExecutionCount;
     private int maxSlotsPerExecution;
@@ -27,6 +28,11 @@ public final class ProcessModel {
 
     public void setModels(List<String> models) {
         this.models = models;
+    }
+
+    /** Makes the node report a process executor, so that its site's tasks are never given to a node without one. */
+    public void setRunsProcesses(boolean runsProcesses) {
+        this.runsProcesses = runsProcesses;
     }
 
     /** Applies to each execution that starts from now on. */
@@ -47,6 +53,11 @@ public final class ProcessModel {
             @Override
             public List<String> listModels() {
                 return models;
+            }
+
+            @Override
+            public boolean runsProcesses() {
+                return runsProcesses;
             }
 
             @Override
