@@ -54,3 +54,13 @@ already carry their sender's clock, so the origin ignores readiness from an enve
 
 A link that loses only the origin's messages made the first design flap: each renewal from the host cleared the mark, and the next tick set it again.
 Readiness is now taken only while messages pass in both directions.
+
+## What the independent check then found
+
+- **Stored readiness outlives an outage.** With two voters down for 8.7 s, a remote task completed, and the next leader said `ready: true` for 0.6 s, 6.6 s after the
+  process had ended. Clearing readiness at every failover would be simple, but would cost two writes and two events for every task in the moment that a site is
+  busiest. A leader now clears it only if its node has heard no leader for 2 s, the same time that it allows a host. That alone failed its test: renewals that had waited in a paused node's
+  buffers set the mark again. The echo in an envelope bounds its age, so old ones no longer count.
+- **`completed` beside a rerun.** When the completion from a host that had been cut off arrived, the status turned `completed` while the second execution worked
+  for another 499 ms. It is now `cancelling` until that one has stopped.
+- **`pending` for a task that does not exist.** A submission whose hold expired before its answer was refused and removed, but its last event was `pending` (71 tasks in one run).

@@ -29,7 +29,7 @@ record ReleaseRelay(LeaderContext context, Host host, Origin origin) {
                             .setAttempt(release.getAttempt())
                             .setPhase(PlacementPhase.PLACEMENT_PHASE_GONE)
                             .build(),
-                    /* overtaken= */ false);
+                    /* stale= */ false);
         } else {
             releaseAttempt(sender, release);
         }

@@ -46,12 +46,14 @@ public final class SiteController {
      * Starts a term.
      *
      * @param inherited the last notice with peer summaries that this node had from an earlier leader
+     * @param leaderContactNanos when this node last heard an earlier leader
      * @param unixMillisClock labels events, and affects no decision
      */
     public SiteController(
             LeaderContext context,
             NegotiationPolicy policy,
             LeaderNotice inherited,
+            long leaderContactNanos,
             Quorum quorum,
             LongSupplier unixMillisClock) {
         this.context = context;
@@ -61,6 +63,7 @@ public final class SiteController {
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
         notifier.tick(quorum.getVoters());
+        components.origin.expireReadiness(leaderContactNanos);
         runWhenWorkersKnown(this::start);
     }
 
@@ -89,7 +92,13 @@ public final class SiteController {
     }
 
     public void advanceTime(long nowNanos) {
+        long previousNanos = context.getNowNanos();
         context.setTime(nowNanos);
+        if (components.origin.expireReadiness(previousNanos)) {
+            // After a pause. Other hosts repeat their statuses with each renewal, and this site does so once its
+            // workers have reported.
+            context.schedule(Timing.WORKER_HEARTBEAT_INTERVAL, components.supervisor::start);
+        }
         // First, so that overdue holds go before anything else is admitted.
         components.bidder.expireHolds();
         for (Runnable timer = context.getTimers().pollDue(nowNanos);
@@ -177,15 +186,15 @@ public final class SiteController {
             components.manager.handleLeaderChange(site);
             components.origin.handleLeaderChange(site);
         }
-        boolean overtaken = !components.peers.getPeer(site).getLatestTime().equals(envelope.getSent());
+        boolean stale = !components.router.isCurrent(components.peers.getPeer(site), envelope);
         for (SiteMessage message : envelope.getMessagesList()) {
-            dispatch(site, message, overtaken);
+            dispatch(site, message, stale);
             endTransaction();
         }
     }
 
-    /** {@code overtaken} means that a message that the site sent later has already arrived. */
-    private void dispatch(String site, SiteMessage message, boolean overtaken) {
+    /** {@code stale} means that the message is old, or that a later one of the site has already arrived. */
+    private void dispatch(String site, SiteMessage message, boolean stale) {
         switch (message.getBodyCase()) {
             case ANNOUNCEMENT -> {
                 Announcement announcement = message.getAnnouncement();
@@ -210,7 +219,7 @@ public final class SiteController {
                 components.host.release(site, release.getAttempt(), release.getAcknowledgementRequired());
                 components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
             }
-            case STATUS -> handleStatus(site, message.getStatus(), overtaken);
+            case STATUS -> handleStatus(site, message.getStatus(), stale);
             case EVICTION -> components.planner.handleEviction(site, message.getEviction());
             case EVICTION_REFUSAL -> {
                 components.evictions.handleRefusal(site, message.getEvictionRefusal());
@@ -220,7 +229,7 @@ public final class SiteController {
             case PROBE -> components.prober.handleProbe(site, message.getProbe());
             case PROBE_REPLY ->
                 components.prober.handleProbeReply(components.peers.getPeer(site), message.getProbeReply());
-            case LEASE_REQUEST -> handleLeaseRequest(site, message.getLeaseRequest(), overtaken);
+            case LEASE_REQUEST -> handleLeaseRequest(site, message.getLeaseRequest(), stale);
             case LEASE_GRANT -> components.supervisor.handleLeaseGrant(site, message.getLeaseGrant());
             case WITNESS_REQUEST -> components.witness.handleWitnessRequest(site, message.getWitnessRequest());
             case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
@@ -232,21 +241,21 @@ public final class SiteController {
         }
     }
 
-    private void handleStatus(String site, PlacementStatus status, boolean overtaken) {
+    private void handleStatus(String site, PlacementStatus status, boolean stale) {
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE) {
             components.manager.handleHoldGone(site, status.getAttempt());
         }
-        components.moves.handleStatus(site, status, overtaken);
+        components.moves.handleStatus(site, status, stale);
     }
 
-    private void handleLeaseRequest(String host, LeaseRequest request, boolean overtaken) {
+    private void handleLeaseRequest(String host, LeaseRequest request, boolean stale) {
         if (!context.isLocal(request.getLease().getOrigin())) {
             components.witness.handleLeaseRequest(components.peers.getPeer(host), request.getLease());
             return;
         }
         components.grantor.handleLeaseRequest(host, request);
         for (PlacementStatus status : request.getStatusesList()) {
-            handleStatus(host, status, overtaken);
+            handleStatus(host, status, stale);
             endTransaction();
         }
         components.origin.auditHost(host, request.getStatusesList());
@@ -269,7 +278,7 @@ public final class SiteController {
     private void endTransaction() {
         int messageCount = 0;
         for (SiteMessage message = context.pollLocalMessage(); message != null; message = context.pollLocalMessage()) {
-            dispatch(context.getSiteId(), message, /* overtaken= */ false);
+            dispatch(context.getSiteId(), message, /* stale= */ false);
             if (++messageCount >= MAX_ATOMIC_MESSAGE_COUNT) {
                 context.endTransaction();
             }

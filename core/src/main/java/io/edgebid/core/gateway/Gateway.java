@@ -109,6 +109,11 @@ public final class Gateway {
         leaderContactNanos = nowNanos;
     }
 
+    /** Returns {@link Timing#NEVER} if this process has heard no leader. */
+    public long getLeaderContactNanos() {
+        return leaderContactNanos;
+    }
+
     public void tick(long nowNanos) {
         long maxAgeNanos = nowNanos - leaderContactNanos >= Timing.LEADERLESS_ANSWER_DEADLINE
                 ? Timing.LEADERLESS_ANSWER_DEADLINE

@@ -23,7 +23,7 @@ final class HostMonitor {
     /** A host that only the witnesses can reach is useless, since the task's stream comes from the origin. */
     private static final long LINK_SILENCE = Timing.fromMillis(10_000);
 
-    private static final long SUSPICION_SILENCE = Timing.fromMillis(2000);
+    private static final long SUSPICION_SILENCE = Timing.READINESS_TIMEOUT;
     /** An origin that was itself cut off gives the host this long to reach it again. */
     private static final long MIN_CONTACT = Timing.fromMillis(1200);
 

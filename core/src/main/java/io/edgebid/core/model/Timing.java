@@ -19,6 +19,9 @@ public final class Timing {
     public static final long WORKER_LEASE = fromMillis(3000);
     public static final long WORKER_HEARTBEAT_INTERVAL = fromMillis(500);
     public static final long SITE_LEASE = fromMillis(4000);
+    /** Without news of a task for this long, its origin no longer says that it is ready. Twice the interval of renewals. */
+    public static final long READINESS_TIMEOUT = fromMillis(2000);
+
     /** How long outcomes and ended tasks are kept: ten minutes on the fastest clock. */
     public static final long RETENTION = addDrift(fromMillis(600_000));
 

@@ -131,10 +131,10 @@ public final class MoveCoordinator {
     }
 
     /** Completes the move that is waiting for this status, or else passes it to the origin. */
-    public void handleStatus(String site, PlacementStatus status, boolean overtaken) {
-        origin.recordHistory(site, status, overtaken);
+    public void handleStatus(String site, PlacementStatus status, boolean stale) {
+        origin.recordHistory(site, status, stale);
         if (!handleSuspension(site, status)) {
-            origin.handleStatus(site, status, overtaken);
+            origin.handleStatus(site, status, stale);
         }
     }
 

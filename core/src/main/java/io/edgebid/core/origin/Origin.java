@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,13 +68,33 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         tasks.viewAll().forEach(hosts::instructHost);
     }
 
+    /**
+     * Marks every task as not ready if this site has had no running leader for too long, since any may have ended meanwhile.
+     * Returns whether it did.
+     *
+     * @param activeNanos when a leader was last known to run, or {@link Timing#NEVER}
+     */
+    public boolean expireReadiness(long activeNanos) {
+        if (context.getAge(activeNanos) < Timing.READINESS_TIMEOUT) {
+            return false;
+        }
+        for (String host : tasks.listHosts()) {
+            if (context.isLocal(host)) {
+                updatePlacements(host, ReportedStatus::markUnobserved);
+            } else {
+                onHostSilent(host, activeNanos == Timing.NEVER ? 0 : context.getAge(activeNanos));
+            }
+        }
+        return true;
+    }
+
     /** Repeats what the host's previous leader left unanswered. */
     public void handleLeaderChange(String host) {
         tasks.listPlacedAt(host).forEach(hosts::instructHost);
     }
 
     /** Stores the failures and the checkpoint error in a status, before the status has any other effect. */
-    void recordHistory(String site, PlacementStatus status, boolean overtaken) {
+    void recordHistory(String site, PlacementStatus status, boolean stale) {
         if (!status.hasFailures() && !status.hasCheckpointError()) {
             return;
         }
@@ -81,15 +102,15 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task != null
                 && !TaskTable.hasEnded(task)
                 && Placements.matches(task.getPlacement(), site, status.getAttempt())) {
-            TaskRecord merged = ReportedStatus.mergeHistory(task, status, overtaken);
+            TaskRecord merged = ReportedStatus.mergeHistory(task, status, stale);
             if (!merged.equals(task)) {
                 save(merged.toBuilder());
             }
         }
     }
 
-    /** {@code overtaken} means that a status that the host sent later may already have arrived. */
-    public void handleStatus(String site, PlacementStatus status, boolean overtaken) {
+    /** {@code stale} means that the status may no longer be true, so only its lasting facts count. */
+    public void handleStatus(String site, PlacementStatus status, boolean stale) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
         if (task == null || !Placements.matches(task.getPlacement(), site, status.getAttempt())) {
             handleObsoleteStatus(task, site, status);
@@ -119,7 +140,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
                 if (current) {
                     leases.recordStatus(site);
-                    recordProgress(task, status, overtaken);
+                    recordProgress(task, status, stale);
                 }
             }
             case UNRECOGNIZED -> {}
@@ -180,9 +201,13 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     @Override
     public void onHostSilent(String host, long silenceNanos) {
         long sinceUnixMillis = events.getUnixMillis() - (long) Timing.toMillis(silenceNanos);
+        updatePlacements(
+                host, placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(host)));
+    }
+
+    private void updatePlacements(String host, UnaryOperator<Placement> change) {
         for (TaskRecord task : tasks.listPlacedAt(host)) {
-            Placement placement =
-                    ReportedStatus.markUnreachable(task.getPlacement(), sinceUnixMillis, leases.isRevoked(host));
+            Placement placement = change.apply(task.getPlacement());
             if (!placement.equals(task.getPlacement())) {
                 save(task.toBuilder().setPlacement(placement));
                 context.endTransaction();
@@ -256,11 +281,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                         .build());
     }
 
-    private void recordProgress(TaskRecord task, PlacementStatus status, boolean overtaken) {
+    private void recordProgress(TaskRecord task, PlacementStatus status, boolean stale) {
         String host = task.getPlacement().getSite();
         progressByTaskId.put(task.getSpec().getId(), status);
         Placement placement = ReportedStatus.mergeStart(task.getPlacement(), status);
-        if (!overtaken && leases.isInContact(host)) {
+        if (!stale && leases.isInContact(host)) {
             placement = ReportedStatus.mergeReadiness(placement, status);
         }
         boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
@@ -309,9 +334,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
         String taskId = task.getSpec().getId();
         events.recordExpiredPlacement(task);
-        abandonPlacement(task.toBuilder().clearRequest());
         if (request.getSubmission()) {
+            progressByTaskId.remove(taskId);
+            forwarding.update(task.toBuilder().clearPlacement());
             context.write(LedgerRecord.newBuilder().setRemoveTaskId(taskId));
+        } else {
+            abandonPlacement(task.toBuilder().clearRequest());
         }
         requests.answer(
                 request,

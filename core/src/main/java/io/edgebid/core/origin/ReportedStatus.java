@@ -10,19 +10,19 @@ final class ReportedStatus {
     private ReportedStatus() {}
 
     /** Takes the failures and the checkpoint error, which stay with the task when it moves. */
-    static TaskRecord mergeHistory(TaskRecord task, PlacementStatus status, boolean overtaken) {
+    static TaskRecord mergeHistory(TaskRecord task, PlacementStatus status, boolean stale) {
         TaskRecord merged = task;
         long reportedToken = status.getFailures().getFencingToken();
         long storedToken = task.getFailures().getFencingToken();
         if (status.hasFailures()
                 && (reportedToken > storedToken
                         || (reportedToken == storedToken
-                                && !overtaken
+                                && !stale
                                 && !status.getFailures().equals(task.getFailures())))) {
             merged = merged.toBuilder().setFailures(status.getFailures()).build();
         }
         if (status.hasCheckpointError()
-                && !overtaken
+                && !stale
                 && !status.getCheckpointError().equals(task.getCheckpointError())) {
             merged = merged.toBuilder()
                     .setCheckpointError(status.getCheckpointError())
@@ -70,6 +70,16 @@ final class ReportedStatus {
                 .setNotReadyReason(status.getNotReadyReason())
                 .clearUnreachableSinceUnixMillis()
                 .build();
+    }
+
+    /** Withdraws the readiness of a task that runs at its origin, until its worker reports again. */
+    static Placement markUnobserved(Placement placement) {
+        return placement.getReady()
+                ? placement.toBuilder()
+                        .setReady(false)
+                        .setNotReadyReason("its site has had no leader")
+                        .build()
+                : placement;
     }
 
     /** Notes that the host is silent. Once its lease is revoked, the task is certain to need another execution. */

@@ -63,6 +63,17 @@ public final class EnvelopeRouter {
                 : peer.getLatestTime().getTerm() != previousTerm;
     }
 
+    /**
+     * Returns whether a received envelope is its sender's newest, and left recently. Its echo bounds its age, however long it
+     * waited in the buffers of a paused node.
+     */
+    public boolean isCurrent(Peer peer, SiteEnvelope envelope) {
+        LeaderTime echo = envelope.getEcho();
+        return peer.getLatestTime().equals(envelope.getSent())
+                && echo.getTerm() == context.getLedger().getTerm()
+                && context.getAge(echo.getNanos()) - envelope.getEchoDelayNanos() < Timing.READINESS_TIMEOUT;
+    }
+
     /** Sends every message that waits for no commit. */
     public void flush(Supplier<List<Integer>> voters, LongSupplier clock, Sink sink) {
         SiteMessages messages = context.getSendableMessages();

@@ -29,6 +29,7 @@ import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.EventCursor;
 import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventGap;
+import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.MoveCause;
@@ -348,5 +349,24 @@ class EventTest extends AbstractProtocolTest {
         return getHistory().getEventsList().stream()
                 .map(EventTable::parseDetails)
                 .toList();
+    }
+
+    @Test
+    void submissionThatIsRefusedAfterItsPlacementIsNeverPending() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSites(HOST).startCity();
+        FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+        var _ = city.startSubmit(ORIGIN, createTask(TASK).setForwardingMbps(5));
+        confirms.awaitFrame();
+
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        confirms.stopCapture();
+        city.advanceMillis(3000);
+        restartSite(ORIGIN);
+        city.advanceMillis(1000);
+
+        assertThat(listEventKinds(TASK))
+                .filteredOn(kind -> kind != EventKind.EVENT_KIND_HOST_UNREACHABLE)
+                .containsExactly(EVENT_KIND_PLACED, EVENT_KIND_REFUSED);
+        assertCommittedTaskCount(ORIGIN, 0);
     }
 }

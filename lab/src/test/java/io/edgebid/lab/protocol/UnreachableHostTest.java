@@ -18,9 +18,13 @@ import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an origin says about a task whose host it cannot reach. */
 class UnreachableHostTest extends AbstractProtocolTest {
@@ -123,5 +127,40 @@ class UnreachableHostTest extends AbstractProtocolTest {
         assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
         city.advanceMillis(5000);
         assertThat(listEventKinds(TASK)).containsExactly(EVENT_KIND_PLACED, EVENT_KIND_STARTED, EVENT_KIND_READY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 3500", "3, 3500", "2, 8000", "3, 8000"})
+    void originThatHadNoLeaderSaysReadyOnlyAfterHearingFromTheHost(int pausedCount, int pauseMs) {
+        city.submitTask(ORIGIN, createTask("local"));
+        awaitReady("local");
+        List<SimulatedNode> paused = city.listNodes(ORIGIN).stream()
+                .sorted(Comparator.comparing(node -> !node.equals(city.getLeader(ORIGIN))))
+                .limit(pausedCount)
+                .toList();
+
+        paused.forEach(SimulatedNode::pause);
+        // One renewal waits in the buffers of the paused nodes.
+        city.advanceMillis(1200);
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(pauseMs - 1200);
+        paused.forEach(SimulatedNode::resume);
+
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isFalse();
+        city.healCuts();
+        awaitReady(TASK);
+        awaitReady("local");
+    }
+
+    @Test
+    void localTaskIsNotReadyAfterItsWholeSiteWasPausedPastTheLease() {
+        city.submitTask(ORIGIN, createTask("local"));
+        awaitReady("local");
+
+        city.listNodes(ORIGIN).forEach(SimulatedNode::pause);
+        city.advanceMillis(5000);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::resume);
+
+        assertThat(city.getTask(ORIGIN, "local").getReady()).isFalse();
     }
 }

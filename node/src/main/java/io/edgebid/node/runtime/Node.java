@@ -244,8 +244,13 @@ public final class Node implements NodeService, FrameReceiver {
         if (!stopped) {
             LeaderContext context =
                     new LeaderContext(settings.id(), directory, ledger, platform.random(), loop.nanoTime());
-            SiteController controller =
-                    new SiteController(context, settings.policy(), latestSummary, log, platform.wallClock()::millis);
+            SiteController controller = new SiteController(
+                    context,
+                    settings.policy(),
+                    latestSummary,
+                    gateway.getLeaderContactNanos(),
+                    log,
+                    platform.wallClock()::millis);
             leadership =
                     new LeaderRuntime(context, controller, log, replica, loop, this::send, observer, this::abandonTerm);
         }
