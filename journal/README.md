@@ -36,3 +36,22 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Final measurements](final-measurements.md)
 - [Design review](design-review.md)
 - [Audit of limits, assumptions and defaults](audit.md)
+- [Alerts that last as long as their fault](alert-duration.md)
+- [Backup and restore](backup-and-restore.md)
+- [Changes that emptied or stopped a site](city-identity.md)
+- [Freed capacity goes by priority](claims.md)
+- [Name resolution in the client](client-name-resolution.md)
+- [When a drain is done](drain-readiness.md)
+- [An API that generated and older clients can read](extensible-api.md)
+- [Answering a half-closed request](half-close.md)
+- [Peer addresses without a name server](peer-addresses.md)
+- [Input from newer or faulty peers](peer-input.md)
+- [Process health](process-health.md)
+- [Stored answers and ended tasks](retained-rows.md)
+- [Peers of another release](rolling-upgrades.md)
+- [Snapshot positions and MicroRaft's ring buffer](snapshot-positions.md)
+- [Moving failing tasks, and quarantine](task-health.md)
+- [Task ids in paths](task-ids-in-paths.md)
+- [Task isolation](task-isolation.md)
+- [Keeping bin/test near ten minutes on two cores](test-time.md)
+- [What `placed`, `cancelled` and `ready` mean](true-answers.md)
