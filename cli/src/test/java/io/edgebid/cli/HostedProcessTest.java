@@ -1,0 +1,96 @@
+package io.edgebid.cli;
+
+import static io.edgebid.cli.CommandProcesses.runInProcess;
+import static io.edgebid.cli.CommandProcesses.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.config.TokenFile.Role;
+import io.edgebid.testing.Prerequisites;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A task of site a whose process runs at site b, as its client and the disks of both sites see it. */
+@Tag("slow")
+class HostedProcessTest {
+    private static final String PASSWORD = "camera-password";
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private RunningCity city;
+
+    @BeforeEach
+    void startCity() throws IOException {
+        Prerequisites.requireUserNamespaces();
+        city = new RunningCity(directory, 1, "127.0.0.1");
+        Path secrets = Files.createDirectory(directory.resolve("cameras"));
+        SecretFiles.writeSecret(secrets.resolve("gate"), PASSWORD);
+        String executor = """
+                process_executor:
+                  models:
+                    oversized:
+                      command: [sh, -c, 'printf "edgebid:checkpoint %%5000s\\n" x; echo edgebid:ready; sleep 600']
+                    camera:
+                      command: [sh, -c, 'grep -q %s && echo edgebid:ready; sleep 600']
+                      secret_directory: %s
+                """.formatted(PASSWORD, secrets);
+        Files.writeString(
+                city.getInventoryFile(),
+                Files.readString(city.getInventoryFile()).replace("simulate_tasks: true\n", "") + executor);
+        city.runInit(0, "");
+        city.startNode(0);
+        city.startNode(1);
+        city.runCityCommand(0, "status --wait 120");
+    }
+
+    @Test
+    void droppedCheckpointShowsInTheOriginsStatusAndHistory() throws Exception {
+        startTask("--model oversized");
+
+        assertThat(runClientCommand("status gate")).contains("checkpoint not stored", "4096 bytes");
+        assertThat(runClientCommand("history gate")).contains("4096 bytes");
+    }
+
+    @Test
+    void referencedPasswordReachesTheProcessAndNoFileOfASite() throws Exception {
+        startTask("--model camera --parameters {secret:gate}");
+        city.close();
+
+        for (String machine : new String[] {"a.0", "b.0"}) {
+            assertThat(readDataFiles(machine)).contains("{secret:gate}").doesNotContain(PASSWORD);
+        }
+    }
+
+    private void startTask(String options) throws Exception {
+        runClientCommand("submit gate --kind camera --accelerator-slots 1 --memory-mib 1 --uplink-mbps 1"
+                + " --latency-limit-ms 1000 --duration-s 3600 --host b " + options);
+        waitUntil(
+                "the task is ready",
+                () -> runClientCommand("status gate --json").matches("(?s).*\"ready\" ?: ?true.*"));
+    }
+
+    private String runClientCommand(String arguments) {
+        return runInProcess(
+                0, (arguments + " --site a --dir " + city.files.getClientDirectory(Role.OPERATOR)).split(" "));
+    }
+
+    private String readDataFiles(String machine) throws IOException {
+        StringBuilder content = new StringBuilder();
+        try (Stream<Path> paths = Files.walk(directory.resolve("data").resolve(machine))) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                content.append(Files.readString(file, ISO_8859_1));
+            }
+        }
+        return content.toString();
+    }
+}
