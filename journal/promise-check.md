@@ -325,3 +325,89 @@ the outage. A session still infers that from the requests. A checker who had not
 Neither omission hides anything in the six records from separate hosts. They have two confirms of an overdue hold, both in 7302,
 and all three replicas applied both while replaying. Both omissions were then fixed, and the 13 sessions of the fifth check and the records of
 7302, 7304, 7311 and 7312 pass again. The false violation remains.
+
+## Seventh check: true answers, statuses and health
+
+The rules came from the docs, except that `events.change_without_event` was written after reading how the origin derives its events.
+
+| Promise | Session rules | Cases of `statuses` |
+|---|---|---|
+| An acknowledged move is never dropped; `started: false` has `delay` and no token | `P3.move_dropped`, `format.delayed_answer` | `delayed_moves` |
+| `cancelled` and `completed` mean stopped; `cancelling` needs a fault, and ends | `P2.run_after_cancel`, `P2.running_after_end`, `P2.process_after_cancel`, `api.cancel_state` | `unreachable_host`, `late_completion` |
+| `ready` means working now; an unreachable host shows with its time | `status.ready_without_work`, `status.unreachable_not_shown`, `status.needless_unreachable` | `unreachable_host`, `unhealthy_processes` |
+| Counts agree with listings, and each change has an event | `status.counts`, `events.change_without_event` | `crash_loops` |
+| A failing task moves and is not sent back; only what is broken is quarantined | `health.*` | `broken_*`, `crash_loops`, `shared_outage`, `intermittent_task` |
+| A drain is done when its tasks are ready | `policy.drained_but_not_ready` | `drain`, `site_drain` |
+| Freed capacity goes by priority | | `priority`, `remote_priority` |
+| Stored refusals and ended tasks block nothing | | `stored_refusals`, `ended_tasks` |
+| A refusal names its cause; a remote submission has a cooldown; one definition of shedding | | `refusal_reasons`, `cooldown`, `shedding` |
+
+Nine cases also ran on release 0.1.0, and each failed there. `damage` detected all 54, 77 and 65 damages to sessions 405, 406 and 411.
+
+### Exceptions
+
+Removed: work after a cancel whose answer named the host, for executions and for processes; and reads that followed a `pending` one.
+The new rules allow for three things that no protocol avoids:
+
+- After a fault, `ready` may be 4 s old, and an unreachable host shows after 3 s. A failure takes time to detect.
+- A quarantine may include the healthy slots of a task that also had a broken one.
+- A drain may be done before the origin has a `ready` event, if the task stayed at the draining site and a fault delays that site's report.
+
+A task that fails everywhere is expected to be pending beside free slots, to keep its capacity and to report no work.
+
+### What ran
+
+The shared host had load averages of 13 to 54. Each session ran once.
+
+| Options | Commit | Faults | Calls | Violations |
+|---|---|---|---|---|
+| `--seed 401 W policy X --sites 4 --rate 30` | c0fd6f9 | 18 | 3,408 | Finding 4; 3 early drains, before drains waited for readiness |
+| `--seed 402 W failing X F machine --sites 4 --rate 30` | 9092816 | 21 | 2,827 | Finding 3 |
+| `--seed 403 W policy --sites 5` | 9092816 | 19 | 9,426 | none |
+| `--seed 404 W surge X F site --sites 4 --rate 20` | 4f8ce20 | 13 | 1,959 | Finding 3 |
+| `--seed 405 W surge F unstable --sites 5` | 4f8ce20 | 17 | 9,940 | none |
+| `--seed 406 W policy X F shutdown --sites 4 --rate 30` | 4f8ce20 | 15 | 3,251 | none |
+| `--seed 407 W failing X --sites 4 --rate 30` | 35d036e | 17 | 2,695 | Finding 4 |
+| `--seed 408 W flood --sites 4` | 35d036e | 18 | 75,291 | Finding 7 |
+| `--seed 409 F site --sites 5 --concurrent-faults 4` | 35d036e | 24 | 8,859 | Finding 4 |
+| `--seed 410 W policy X F unstable --sites 4 --rate 40` | cd1a724 | 25 | 4,108 | none |
+| `--seed 411 W failing X F shutdown --sites 3 --processes-per-site 5 --rate 30` | cd1a724 | 17 | 2,950 | none |
+@ROWS@
+
+@FINAL@
+
+### Findings
+
+| Finding | State |
+|---|---|
+| 1. A task that had left a broken origin was returned to an untried machine there, and was down for 12 s | Fixed |
+| 2. `edgebid drain` gave up after 30 s while a task still counted as loading | Fixed |
+| 3. A node logged a stack trace from its health monitor at SIGTERM | @3@ |
+| 4. After a pause of a whole site, or a lost quorum, the leader answered `ready: true` for an execution that had ended up to 6.6 s earlier | @4@ |
+| 5. A task was `completed` while its rerun worked for another 499 ms | Fixed: it is `cancelling` meanwhile |
+| 6. One task that failed for 2.5 s in every 66 s had 3 of 9 machines and 2 more slots quarantined, beside healthy tasks of its model | @6@ |
+| 7. A submission that was refused after its hold expired got a `pending` event, although it left no task | @7@ |
+| 8. An outage of 3 s of all tasks quarantined slots, and new tasks were refused | Already fixed when found |
+| 9. After SIGTERM to a host's leader, a stopped execution had a `ready` event, and `not_ready` 1 ms later | Seen once. No rule detects it |
+
+### Mistakes in the check
+
+- It took a failing task's capacity for a leak, and expected reports from a task that exits at once.
+- It expected a task with two slots to tell which was broken.
+- `stored_refusals` submitted its last task after a drain had filled the other machines to their limit of 1,024 tasks.
+- The first `health.quarantine` had no evaluations, which its damage showed.
+
+### Changes to `lab/check` and to existing tests since e02d7df
+
+| Change | Less strict? |
+|---|---|
+| `run_after_cancellation`, `move_within_cooldown` | No, stricter |
+| `move_dropped` | New. It first excused every site with a watermark, and now only those above the low one |
+| `admission_before_expiry` excuses a hold whose task had another hold just before the outage | Yes, with need: the entry was already in the log. It accepts that other hold at any site |
+| `refused_offload_moved` and `offload_to_same_site` excuse a delayed move | Yes, with need |
+| The same two excuse a machine whose slots were lowered | @10@ |
+| `MakeRoomTest` uses a tighter limit instead of a higher priority | No. The assertions are the same, and a claim now prevents the old case |
+| `OpenApiTest` no longer requires the schema to reject a placement without a site | Yes, with need: generators cannot handle the `oneOf` |
+| `BrowserTest`'s task id lost `</script>`, `/`, `?` and `#` | Slightly. New ids cannot contain them, but stored ones can. The city's name still has `</script>` |
+| `PeerRejectionTest`, `FrameCodecFuzzTest`, `LedgerLimitTest`, `HandoverTest`, `EventTest`, `ProcessHealthTest` and the others | No: they expect the new behavior as exactly as the old |
+| Several tests on real processes are tagged `slow` | They still run, but only in `.ci/run` |
