@@ -372,9 +372,12 @@ The shared host had load averages of 13 to 54. Each session ran once.
 | `--seed 409 F site --sites 5 --concurrent-faults 4` | 35d036e | 24 | 8,859 | Finding 4 |
 | `--seed 410 W policy X F unstable --sites 4 --rate 40` | cd1a724 | 25 | 4,108 | none |
 | `--seed 411 W failing X F shutdown --sites 3 --processes-per-site 5 --rate 30` | cd1a724 | 17 | 2,950 | none |
-@ROWS@
+| `--seed 412 F site --sites 4 --concurrent-faults 4` | b3d0e4c | 19 | 8,769 | Finding 10 |
+| `--seed 413 W flood F site --sites 4` | b3d0e4c | 19 | 77,718 | Findings 10 and 11 |
+| `--seed 414 W failing X --sites 4 --rate 30` | b3d0e4c | 13 | 2,851 | One task of 0.2 s took 0.49 s, with a late step; not traced |
 
-@FINAL@
+`interface`, `operations` and `intermittent_task` passed on b3d0e4c. Each of the other 18 cases passed on the last commit that it ran on, from
+9092816 to cd1a724. The three last sessions ran beside those cases, with host stalls of up to 603 ms.
 
 ### Findings
 
@@ -382,19 +385,22 @@ The shared host had load averages of 13 to 54. Each session ran once.
 |---|---|
 | 1. A task that had left a broken origin was returned to an untried machine there, and was down for 12 s | Fixed |
 | 2. `edgebid drain` gave up after 30 s while a task still counted as loading | Fixed |
-| 3. A node logged a stack trace from its health monitor at SIGTERM | @3@ |
-| 4. After a pause of a whole site, or a lost quorum, the leader answered `ready: true` for an execution that had ended up to 6.6 s earlier | @4@ |
+| 3. A node logged a stack trace from its health monitor at SIGTERM | Fixed |
+| 4. After a pause of a whole site, or a lost quorum, the leader answered `ready: true` for an execution that had ended up to 6.6 s earlier | Fixed; not in the three later sessions |
 | 5. A task was `completed` while its rerun worked for another 499 ms | Fixed: it is `cancelling` meanwhile |
-| 6. One task that failed for 2.5 s in every 66 s had 3 of 9 machines and 2 more slots quarantined, beside healthy tasks of its model | @6@ |
-| 7. A submission that was refused after its hold expired got a `pending` event, although it left no task | @7@ |
+| 6. One task that failed for 2.5 s in every 66 s had 3 of 9 machines and 2 more slots quarantined, beside healthy tasks of its model | Fixed |
+| 7. A submission that was refused after its hold expired got a `pending` event, although it left no task | Fixed; not in the later flood |
 | 8. An outage of 3 s of all tasks quarantined slots, and new tasks were refused | Already fixed when found |
-| 9. After SIGTERM to a host's leader, a stopped execution had a `ready` event, and `not_ready` 1 ms later | Seen once. No rule detects it |
+| 9. After SIGTERM to a host's leader, a stopped execution had a `ready` event, and `not_ready` 1 ms later | Seen once. It now has a protocol test, and no rule here detects it |
+| 10. A `completed` task whose host is silent shows `host_unreachable_since`, with no event and not in the site's count | Open |
+| 11. Two submissions of a flood got `unknown` at 1.88 s from an origin with a quorum, during a partition and host stalls of up to 141 ms | Open; not traced |
 
 ### Mistakes in the check
 
 - It took a failing task's capacity for a leak, and expected reports from a task that exits at once.
 - It expected a task with two slots to tell which was broken.
 - `stored_refusals` submitted its last task after a drain had filled the other machines to their limit of 1,024 tasks.
+- It counted loading as running time, which failed 25 tasks of session 414.
 - The first `health.quarantine` had no evaluations, which its damage showed.
 
 ### Changes to `lab/check` and to existing tests since e02d7df
@@ -405,7 +411,8 @@ The shared host had load averages of 13 to 54. Each session ran once.
 | `move_dropped` | New. It first excused every site with a watermark, and now only those above the low one |
 | `admission_before_expiry` excuses a hold whose task had another hold just before the outage | Yes, with need: the entry was already in the log. It accepts that other hold at any site |
 | `refused_offload_moved` and `offload_to_same_site` excuse a delayed move | Yes, with need |
-| The same two excuse a machine whose slots were lowered | @10@ |
+| The same two excuse a machine whose slots were lowered | Yes. It is now limited to a recovery, and has no test of its own |
+| A background move is not due while a task with a higher priority is pending | Yes, more than needed: that task may be anywhere in the city, while its claim reaches 9 sites |
 | `MakeRoomTest` uses a tighter limit instead of a higher priority | No. The assertions are the same, and a claim now prevents the old case |
 | `OpenApiTest` no longer requires the schema to reject a placement without a site | Yes, with need: generators cannot handle the `oneOf` |
 | `BrowserTest`'s task id lost `</script>`, `/`, `?` and `#` | Slightly. New ids cannot contain them, but stored ones can. The city's name still has `</script>` |

@@ -387,7 +387,10 @@ class SessionChecker:
                              and run_time_s >= task["duration_s"] - 0.01, "P3.completed_early", view, runs)
                 if runs and not self.record.describe_faults(runs[0].start_us, runs[-1].end_us,
                                                             {task["site"], *(run.site for run in runs)}):
-                    self.require(run_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
+                    # Loading is not running time.
+                    load_time_s = sum(report["start_us"] - run.start_us for report in self.record.reports if report["task"] == task_id
+                                      for run in runs if run.fencing_token == report["fencing_token"]) / SECOND_US
+                    self.require(run_time_s - load_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
         self._check_final_capacity(call["site"], call["node"])
 
     def _check_delayed_move(self, task, view, usage):
