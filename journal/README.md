@@ -55,3 +55,4 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Task isolation](task-isolation.md)
 - [Keeping bin/test near ten minutes on two cores](test-time.md)
 - [What `placed`, `cancelled` and `ready` mean](true-answers.md)
+- [Do the tests of the faults of 0.1.0 fail on 0.1.0?](outside-faults.md)

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class FailureHistories {
     /** A task that fails on more machines is itself the likelier cause. After as many of one site, it tries another. */
     static final int MAX_SUSPECT_COUNT = 2;
-    /** Three sites' worth. With a full history a task stays where it is, so that it does not tour the city. */
-    static final int MAX_LOCATION_COUNT = 3 * MAX_SUSPECT_COUNT;
+    /** Three sites' worth. With this many locations a task moves rarely, so that it does not tour the city. */
+    private static final int SLOW_LOCATION_COUNT = 3 * MAX_SUSPECT_COUNT;
+
+    /** Bounds a status. A task that forgets a bad machine may be sent to it again, and never reach a good one. */
+    static final int MAX_LOCATION_COUNT = 16;
     /** A task that stays forgets its oldest location after this many failures, about 2 minutes at the longest backoff. */
     static final int FAILURES_PER_FORGOTTEN_LOCATION = 4;
     /** Bounds a status. A failure on more slots counts for the whole machine. */
@@ -64,8 +67,11 @@ public final class FailureHistories {
     /** Returns whether the task that has just failed on the machine should restart on another. */
     public static boolean shouldLeave(FailureHistory history, String site, int machine) {
         FailureLocation location = findLocation(history, site, machine);
-        if (location == null || location.getFailureCount() == 0 || history.getLocationsCount() >= MAX_LOCATION_COUNT) {
+        if (location == null || location.getFailureCount() == 0) {
             return false;
+        }
+        if (history.getLocationsCount() >= SLOW_LOCATION_COUNT) {
+            return location.getFailureCount() >= FAILURES_PER_FORGOTTEN_LOCATION;
         }
         // Only its first machine is worth a try on other slots.
         return location.getWholeMachine()
@@ -193,7 +199,10 @@ public final class FailureHistories {
         // Any of the others may have been repaired, or may never have been the cause.
         boolean stuck =
                 location.getFailureCount() % FAILURES_PER_FORGOTTEN_LOCATION == 0 && history.getLocationsCount() > 0;
-        if (stuck || history.getLocationsCount() >= MAX_LOCATION_COUNT) {
+        // A task that moves rarely first tries to leave at this failure.
+        boolean aboutToLeave = history.getLocationsCount() + 1 >= SLOW_LOCATION_COUNT
+                && location.getFailureCount() == FAILURES_PER_FORGOTTEN_LOCATION;
+        if ((stuck && !aboutToLeave) || history.getLocationsCount() >= MAX_LOCATION_COUNT) {
             history.removeLocations(0);
         }
         history.addLocations(location);

@@ -29,7 +29,8 @@ public final class TaskViews {
                 .setEndpoint(running ? placement.getEndpoint() : "")
                 .setReady(running && placement.getReady())
                 .setNotReadyReason(TaskTable.hasEnded(task) ? "" : placement.getNotReadyReason())
-                .setUnreachableSinceUnixMillis(placement.getUnreachableSinceUnixMillis())
+                .setUnreachableSinceUnixMillis(
+                        state == TaskState.TASK_STATE_COMPLETED ? 0 : placement.getUnreachableSinceUnixMillis())
                 .setFailureCount(task.getFailures().getFailureCount())
                 .setLastFailure(task.getFailures().getLastFailure())
                 .setCheckpointError(task.getCheckpointError());

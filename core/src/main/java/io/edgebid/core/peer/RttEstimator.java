@@ -62,7 +62,10 @@ public final class RttEstimator {
         }
         for (Sample sample : recent) {
             if (sample.startNanos() >= sinceNanos) {
-                return sample.rttNanos() + (median - minimum) <= limitNanos;
+                // After a change of the link, this sample is the only evidence, so its margin is the whole range of the
+                // jitter.
+                long marginNanos = (sample.rttNanos() > median + getToleranceNanos() ? upperBound : median) - minimum;
+                return sample.rttNanos() + marginNanos <= limitNanos;
             }
         }
         return false;
@@ -102,7 +105,7 @@ public final class RttEstimator {
                 recent.removeFirst();
             }
         }
-        long tolerance = 4 * (median - minimum) + NOISE;
+        long tolerance = getToleranceNanos();
         if (isMeasured() && rttNanos > median + tolerance) {
             if (probe) {
                 addOutlier(rttNanos);
@@ -129,6 +132,10 @@ public final class RttEstimator {
         if (isMeasured()) {
             sampleCount = SETTLED_SAMPLE_COUNT;
         }
+    }
+
+    private long getToleranceNanos() {
+        return 4 * (median - minimum) + NOISE;
     }
 
     private void addOutlier(long rttNanos) {

@@ -3,6 +3,7 @@ package io.edgebid.core.peer;
 import static io.edgebid.core.model.Timing.fromMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -65,5 +66,18 @@ class RttEstimatorTest {
             nowNanos += fromMillis(100);
             estimator.addSample(nowNanos, fromMillis(rttMs), true);
         }
+    }
+
+    @Test
+    void sampleFarAboveTheWindowNeedsAMarginOfTheWholeJitter() {
+        RttEstimator changed = new RttEstimator();
+        for (int index = 0; index < RttEstimator.WINDOW_SIZE; index++) {
+            changed.addSample(index, Timing.fromMillis(index == 0 ? 6 : index < 10 ? 7 : 12), true);
+        }
+
+        changed.addSample(100, Timing.fromMillis(48), false);
+
+        assertThat(changed.isVerifiedWithin(Timing.fromMillis(50), 100)).isFalse();
+        assertThat(changed.isVerifiedWithin(Timing.fromMillis(54), 100)).isTrue();
     }
 }

@@ -28,9 +28,7 @@ public final class DueMoves {
             Submit submit = task.findSubmit();
             for (Execution execution : task.executions()) {
                 if (submit != null && execution.stopReason() == null && run.isRunningAtEnd(execution)) {
-                    finder.findDueMove(submit, execution)
-                            .filter(_ -> !run.isOutranked(submit))
-                            .ifPresent(descriptions::add);
+                    finder.findDueMove(submit, execution).ifPresent(descriptions::add);
                 }
             }
         }
@@ -68,6 +66,7 @@ public final class DueMoves {
                         end,
                         site -> !site.equals(host)
                                 && isEligible.test(site)
+                                && !run.isOutranked(task, site)
                                 && run.getRoundTrips().isVerifiablyWithinLimit(task, site, end.endUs()))
                 .map(site -> "%s could move from %s to %s with cause %s".formatted(task.task(), host, site, cause));
     }

@@ -86,13 +86,15 @@ public final class RunIndex {
         return directory;
     }
 
-    /** Returns whether a task with a higher priority is pending at the end, for which sites may keep their room from this one. */
-    boolean isOutranked(Submit submit) {
+    /** Returns whether a task with a higher priority is pending at the end, and may have claimed room at {@code site}. */
+    boolean isOutranked(Submit submit, String site) {
         return getTasks().stream()
                 .filter(task ->
                         task.isExpectedToRun() && task.executions().stream().noneMatch(this::isRunningAtEnd))
                 .flatMap(task -> Stream.ofNullable(task.findSubmit()))
-                .anyMatch(pending -> pending.getPriority() > submit.getPriority());
+                .anyMatch(pending -> pending.getPriority() > submit.getPriority()
+                        && pending.isAllowedAt(directory.getSite(site))
+                        && roundTrips.getMeanMs(pending.site(), site, endUs) <= pending.latencyLimitMs());
     }
 
     Declarations getDeclarations() {

@@ -21,6 +21,9 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
 
     private static final long MAX_FAILOVER_US = 1_000_000;
 
+    /** The longest stop timeout, plus the commit that asks for the stop. */
+    private static final long MAX_STOP_US = 900_000;
+
     void checkRun() {
         for (TaskTimeline task : run.getTasks()) {
             if (task.executions().size() > 1) {
@@ -89,9 +92,14 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
     private long computeStopDeadlineUs(HistoryLine cancel, long answeredUs, Execution execution) {
         String origin = ((Cancel) cancel.event()).site();
         if (cancel.answer().outcome() == RequestOutcome.CANCELLED
-                || !execution.site().equals(cancel.answer().host())
-                || !run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs))) {
+                || !execution.site().equals(cancel.answer().host())) {
             return answeredUs;
+        }
+        if (!run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs))) {
+            // An execution that started during the cancel had no time to stop.
+            return execution.startUs() > cancel.scheduledUs()
+                    ? Math.max(answeredUs, Math.min(execution.startUs(), answeredUs) + MAX_STOP_US)
+                    : answeredUs;
         }
         List<Outage> outages = new ArrayList<>(run.getFaults().listDisconnections(origin, execution.site()));
         for (Outage outage : run.getFaults().listMachineOutages(execution.site(), execution.machine())) {

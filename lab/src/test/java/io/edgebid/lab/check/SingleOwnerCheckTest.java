@@ -11,6 +11,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -158,5 +159,16 @@ class SingleOwnerCheckTest extends CheckerFixture {
         assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
         record.addCrash(HOST, 1, 900, 9000);
         assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2800, ", "3000, RUN_AFTER_CANCELLATION"})
+    void executionThatStartsDuringACancelHasItsStopTimeout(long stopMs, Rule expectedRule) {
+        record.addSubmit(900, "a", createPlaced(2000, HOST, true))
+                .addRun("a", HOST, 0, 2000, stopMs, Reason.CANCELLED)
+                .addRequest(
+                        new Cancel(1000.0, "a", ORIGIN),
+                        new Answer(2_200_000L, RequestOutcome.CANCELLING, HOST, null, null, null, null, null, null));
+        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }
 }

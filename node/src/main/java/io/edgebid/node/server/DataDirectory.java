@@ -67,7 +67,7 @@ final class DataDirectory implements Closeable {
     public void close() throws IOException {
         try (lockFile) {
             // A backup that was taken while the node ran then differs from what it replaces.
-            if (!copyDetector.isCopy()) {
+            if (Files.isDirectory(copyDetector.directory()) && !copyDetector.isCopy()) {
                 copyDetector.renewStamp();
             }
         }

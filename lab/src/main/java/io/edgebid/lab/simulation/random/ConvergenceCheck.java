@@ -179,9 +179,10 @@ final class ConvergenceCheck {
                 && running.getFirst().fencingToken() == view.getFencingToken();
     }
 
-    private static boolean matchesHistory(@Nullable TaskView view, TaskTimeline task) {
+    private boolean matchesHistory(@Nullable TaskView view, TaskTimeline task) {
         if (view == null) {
-            return !hasOutcome(task, RequestOutcome.PLACED);
+            boolean mayHaveExpired = city.getEvents().getNowNanos() > Timing.RETENTION && !task.isExpectedToRun();
+            return mayHaveExpired || !hasOutcome(task, RequestOutcome.PLACED);
         }
         boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED) || hasOutcome(task, RequestOutcome.CANCELLING);
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
