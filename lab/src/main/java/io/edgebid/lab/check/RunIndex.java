@@ -89,12 +89,21 @@ public final class RunIndex {
     /** Returns whether a task with a higher priority is pending at the end, and may have claimed room at {@code site}. */
     boolean isOutranked(Submit submit, String site) {
         return getTasks().stream()
-                .filter(task ->
-                        task.isExpectedToRun() && task.executions().stream().noneMatch(this::isRunningAtEnd))
+                .filter(task -> (task.isExpectedToRun() || mayHaveLostCompletion(task))
+                        && task.executions().stream().noneMatch(this::isRunningAtEnd))
                 .flatMap(task -> Stream.ofNullable(task.findSubmit()))
                 .anyMatch(pending -> pending.getPriority() > submit.getPriority()
                         && pending.isAllowedAt(directory.getSite(site))
                         && roundTrips.getMeanMs(pending.site(), site, endUs) <= pending.latencyLimitMs());
+    }
+
+    /** Such a task is pending although the record shows that it completed. */
+    private boolean mayHaveLostCompletion(TaskTimeline task) {
+        Execution last = task.executions().isEmpty() ? null : task.executions().getLast();
+        return last != null
+                && last.stopReason() == ExecutionLine.Reason.COMPLETED
+                && faults.hasMachineOutage(
+                        last.site(), new Interval(last.endUs(), last.endUs() + FaultTimeline.MAX_LEASE_US));
     }
 
     Declarations getDeclarations() {
