@@ -418,3 +418,62 @@ The shared host had load averages of 13 to 54. Each session ran once.
 | `BrowserTest`'s task id lost `</script>`, `/`, `?` and `#` | Slightly. New ids cannot contain them, but stored ones can. The city's name still has `</script>` |
 | `PeerRejectionTest`, `FrameCodecFuzzTest`, `LedgerLimitTest`, `HandoverTest`, `EventTest`, `ProcessHealthTest` and the others | No: they expect the new behavior as exactly as the old |
 | Several tests on real processes are tagged `slow` | They still run, but only in `.ci/run` |
+
+## Eighth check: b9a21f7
+
+Seventeen sessions ran once each, each on its own virtual machine of 8 cores. Twelve passed, and so did `interface` and `operations`.
+A checker who had written neither the product nor the tool traced the other five.
+
+| Seed | Workload and faults | Faults | Calls | Violations |
+|---|---|---|---|---|
+| 700 | `requests`, `all` | 18 | 8,697 | 6 of `status.counts`: the check was wrong |
+| 701 | `policy X`, `site` | 18 | 3,495 | none |
+| 702 | `flood`, `machine` | 24 | 62,448 | none |
+| 703 | `surge`, `unstable` | 19 | 9,137 | none |
+| 704 | `failing X`, `all` | 17 | 2,909 | 1 of `policy.not_settled`: the check was wrong |
+| 705 | `requests X`, `site` | 18 | 2,971 | none |
+| 706 | `policy`, `machine` | 21 | 9,387 | none |
+| 707 | `flood`, `unstable` | 32 | 65,621 | none |
+| 708 | `surge`, `all` | 15 | 9,750 | none |
+| 709 | `failing X`, `site` | 16 | 3,012 | 4 of `status.counts`: **a product defect** |
+| 710 | `requests`, `machine` | 22 | 8,885 | none |
+| 711 | `policy`, `unstable` | 25 | 9,222 | none |
+| 712 | `flood`, `all` | 25 | 69,331 | none |
+| 713 | `surge`, `site` | 13 | 9,778 | 1 of `P5.admission_before_expiry`: the check was wrong |
+| 714 | `failing X`, `machine` | 17 | 2,880 | 1 of `policy.not_settled`: the check was wrong |
+| 715 | `requests`, `unstable` | 26 | 8,661 | none |
+| 719 | `failing X`, `unstable` | 26 | 2,918 | none |
+
+The notes are of the known kinds and were not traced. The most frequent are 849 reruns after completion, 597 slow recoveries under
+overlapping faults, and 55 old holds without a quorum.
+
+### The defect
+
+In seed 709 a one-way partition let a host's reports through while the origin was out of contact with it. The origin took the start and the
+failure of an execution from them, as lasting facts, but not the phase. So the task had a `failed` event and was counted as `running` for 2.6 s,
+until contact returned. It was not `ready`, and its host showed as unreachable. The rule is unchanged. With only this case allowed, the record passes.
+
+### Mistakes in the check
+
+| Rule | What happened | The rule now |
+|---|---|---|
+| `status.counts`, and `events.change_without_event` with it | `resumed` was taken to end `host_unreachable`. In seed 700 the task resumed at the same silent host | `resumed` ends it only at another site |
+| `policy.not_settled` | Tasks that fail everywhere moved 16.0 s after their seventh failure, as documented | Such a task may move once after each failure, when its backoff is over. Every other move is still a violation |
+| `P5.admission_before_expiry` | Both followers were paused, and 63 ms later an offload began. The leader appended its hold when the overdue one was under 1 s old, and committed it 3.4 s later. Its id is of the old term | A request also counts as in flight for the leader timeout of 300 ms, if the node that committed it first was outside the fault |
+
+The last widens an exception. No leader can know at once that its followers have stopped.
+
+The records of 700, 704, 713 and 714 now pass; those of the twelve that passed were not kept. `damage` detected all 54 damages to 713 and all 66 to 714.
+These edits of a record were violations too: an end during the load (713), a failure count one higher or another cause for the last move (704),
+and an outage that includes the leader or begins 300 ms earlier (713).
+
+### Changes to `lab/check` and `ConvergenceCheck` in 45fa76a and b9a21f7
+
+From reading the code; we ran none of it.
+
+| Change | Wider than needed? |
+|---|---|
+| An ended task may have no status | Yes. It compares the simulation's clock with the retention, not the task's age, so after 10 minutes a task may vanish as soon as it ends |
+| A task whose completion may be lost counts as pending | Yes. An outage of any machine of its site within 5 s suffices, even if the origin has since called it completed or cancelled |
+| An execution that starts during its cancel has 0.9 s | Slightly. It needs an answer other than `cancelled` that names the host, but uses the longest stop timeout, not the configured one |
+| A pending task outranks another only at sites that it may use | Stricter than before. It still ignores the limit of 8 sites, and whether the pending task fits a machine there |

@@ -11,6 +11,8 @@ from records import ANSWER_DEADLINE_US, SECOND_US, group_by
 COOLDOWN_CAUSES = ("watermark", "make_room", "return")
 WATERMARKS_BY_CAUSE = {"watermark": "high_watermark", "drain": "high_watermark", "return": "low_watermark"}
 QUIET_PERIOD_US = 2 * SECOND_US
+# Before the restart of a failed task. It doubles with each consecutive failure.
+MIN_BACKOFF_US, MAX_BACKOFF_US = SECOND_US // 4, 32 * SECOND_US
 # From a change at a host to its event at the origin.
 EVENT_DELAY_US = SECOND_US // 4
 
@@ -92,12 +94,27 @@ def check_automatic_moves(checker, task_id, task):
         if get_cause(later) in COOLDOWN_CAUSES:
             checker.require(parse_time_us(later) - parse_time_us(earlier) >= 0.99 * cooldown_us, "policy.cooldown", earlier, later)
     for event in moves:
-        checker.require(not 0 <= record.summary["end_us"] - parse_time_us(event) <= QUIET_PERIOD_US, "policy.not_settled", event)
+        checker.require(not 0 <= record.summary["end_us"] - parse_time_us(event) <= QUIET_PERIOD_US
+                        or is_due_restart(checker, task_id, event), "policy.not_settled", event)
     for earlier, later in itertools.pairwise(checker.executions[task_id]):
         if later.start_us < record.summary["end_us"] and earlier.stop_reason == "suspended":
             checker.require(later.start_us - earlier.end_us <= ANSWER_DEADLINE_US or record.describe_faults(
                 earlier.end_us, earlier.end_us + ANSWER_DEADLINE_US,
                 {task["site"], earlier.site, *(event["site"] for event in moves)}), "policy.task_dropped", earlier, later)
+
+
+def is_due_restart(checker, task_id, move):
+    """Returns whether move is the only one since the last failure of a task that fails everywhere, and waited for its backoff."""
+    if get_cause(move) != "failure" or not checker.always_fails(task_id):
+        return False
+    events = checker.events[task_id]
+    earlier = [event for event in events[:events.index(move)] if event["type"] in ("placed", "started", "failed")]
+    if not earlier or earlier[-1]["type"] != "failed":
+        return False
+    failure = earlier[-1]
+    backoff_us = min(MIN_BACKOFF_US * 2 ** (failure["failure_count"] - 1), MAX_BACKOFF_US)
+    return any(run.fencing_token == failure["fencing_token"] and parse_time_us(move) - run.end_us >= 0.99 * backoff_us
+               for run in checker.executions[task_id])
 
 
 def check_final_location(checker, task_id, task, usage):

@@ -26,6 +26,8 @@ ENDED_STATES = ("completed", "cancelled")
 FAULT_EFFECT_US = 8 * SECOND_US
 # Nodes load changed files within this time.
 RELOAD_DELAY_US = 2 * SECOND_US
+# A leader that has lost its followers steps down after this time.
+LEADER_TIMEOUT_US = 300_000
 # As in task.py.
 FINAL_COUNT = 100
 
@@ -65,9 +67,9 @@ class SessionRecord:
         self.has_processes = self.summary["executor"] == "process"
         self.reports = read_json_lines(directory / "reports.jsonl") if self.has_processes else []
         self.execution_files = read_directory(directory / "cluster/record/executions")
-        self.replicas = {
-            site: group_by(itertools.chain(*read_directory(directory / "cluster/record/replicas" / site).values()),
-                           lambda line: line["log_index"]) for site in self.city.machines}
+        self.replica_files = {site: read_directory(directory / "cluster/record/replicas" / site) for site in self.city.machines}
+        self.replicas = {site: group_by(itertools.chain(*files.values()), lambda line: line["log_index"])
+                         for site, files in self.replica_files.items()}
         for row in self.calls + self.streams:
             qualify_names(row, row["site"])
         qualify_names([self.reports, self.execution_files, self.replicas])
@@ -79,6 +81,10 @@ class SessionRecord:
     def get_events(self, site):
         steady = next(stream for stream in self.streams if (stream["site"], stream["name"]) == (site, "steady"))
         return [line for line in steady["lines"] if line["type"] != "gap"]
+
+    def find_first_applier(self, site, line):
+        """Returns the index of the node that applied a line of self.ledgers first, which is the leader that committed it."""
+        return next((int(name.split(".")[0]) for name, lines in self.replica_files[site].items() if line in lines), None)
 
     def find_faults(self, start_us, end_us, site=None):
         return [fault for fault in self.faults
@@ -170,8 +176,15 @@ class SessionChecker:
         # The winner's commit follows the origin's decision.
         intervals += [(parse_time_us(event) - event["move"]["decision_ms"] * 1000, parse_time_us(event) + SECOND_US // 4)
                       for event in self.events[line["task"]] if "move" in event]
-        return any(len(fault["nodes"]) > 1 and start_us <= fault["in_force_us"][0] <= end_us
-                   for fault in self.record.find_faults(line["time_us"], line["time_us"], site) for start_us, end_us in intervals)
+        for fault in self.record.find_faults(line["time_us"], line["time_us"], site):
+            if len(fault["nodes"]) > 1:
+                lost_us = fault["in_force_us"][0]
+                # A leader that the fault spares keeps appending until it times out, and later commits those entries itself.
+                is_leader_spared = self.record.find_first_applier(site, line) not in (None, *fault["nodes"])
+                last_append_us = lost_us + (LEADER_TIMEOUT_US if is_leader_spared else 0)
+                if any(start_us <= last_append_us and lost_us <= end_us for start_us, end_us in intervals):
+                    return True
+        return False
 
     def _collect_decisions(self):
         """Yields the first definite answer for each key and task, and requires every duplicate to equal it."""

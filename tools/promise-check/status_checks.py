@@ -15,21 +15,21 @@ READY_DELAY_US = 4 * SECOND_US
 STATES_BY_TYPE = {"started": {"running"}, "ready": {"running"}, "not_ready": {"running", "pending"},
                   **dict.fromkeys(("placed", "resumed", "pending", "failed"), {"pending"}),
                   **{state: {state} for state in ("cancelling", *ENDED_TYPES)}}
-Status = collections.namedtuple("Status", "states is_ready is_unreachable")
-NO_STATUS = Status(set(), False, False)
+Status = collections.namedtuple("Status", "states is_ready unreachable_site")
+NO_STATUS = Status(set(), False, None)
 
 
 def apply_event(status, event):
     """Returns the status that a client who only follows the events would infer."""
     kind = event["type"]
     if kind in ("host_unreachable", "host_reachable"):
-        return Status(status.states, False, kind == "host_unreachable")
+        return Status(status.states, False, event["site"] if kind == "host_unreachable" else None)
     if (kind, get_cause(event), event.get("reason")) == ("refused", "submission", "deadline_exceeded"):
         return NO_STATUS  # It can follow `placed`, if the winner's hold has expired.
     if kind not in STATES_BY_TYPE:
         return status
-    keeps_host = kind not in ("placed", "resumed", "pending", *ENDED_TYPES)
-    return Status(STATES_BY_TYPE[kind], kind == "ready", status.is_unreachable and keeps_host)
+    keeps_host = event["site"] == status.unreachable_site if kind == "resumed" else kind not in ("placed", "pending", *ENDED_TYPES)
+    return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None)
 
 
 class Timeline:
@@ -68,7 +68,7 @@ def check_statuses(checker):
 def check_view(checker, call, view, timeline):
     is_unreachable = bool(view["host_unreachable_since"])
     checker.require(any(view["state"] in status.states and view["ready"] == status.is_ready
-                        and (is_unreachable == status.is_unreachable or view["state"] == "cancelling")
+                        and (is_unreachable == bool(status.unreachable_site) or view["state"] == "cancelling")
                         for status in timeline.list_values(call)),
                     "events.change_without_event", view, call["sent_us"], timeline.list_values(call))
     if view["state"] in ENDED_TYPES:
@@ -118,7 +118,7 @@ def check_counts(checker, site, received_us):
         counts.append(counts[-1].copy())
         for sign, each in ((-1, previous), (1, status)):
             counts[-1].update(min_pending=sign * (each.states == {"pending"}), max_pending=sign * ("pending" in each.states),
-                              unreachable=sign * (each.is_unreachable and "cancelling" not in each.states))
+                              unreachable=sign * (bool(each.unreachable_site) and "cancelling" not in each.states))
     timeline = Timeline(events, counts, received_us)
     for call in checker.successes["site"]:
         view = call["answer"]
