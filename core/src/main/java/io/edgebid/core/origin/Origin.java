@@ -287,6 +287,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         Placement placement = ReportedStatus.mergeStart(task.getPlacement(), status);
         if (!stale && leases.isInContact(host)) {
             placement = ReportedStatus.mergeReadiness(placement, status);
+        } else if (task.getFailures().getFencingToken() >= placement.getFencingToken()) {
+            // A failure is a lasting fact, like a start.
+            placement = placement.toBuilder()
+                    .setAwaitingExecution(true)
+                    .setReady(false)
+                    .build();
         }
         boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
         if (!stateChanged && placement.equals(task.getPlacement())) {

@@ -5,6 +5,7 @@ import io.edgebid.core.model.Directory;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City;
+import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
 import io.edgebid.node.record.ExecutionLine;
@@ -102,6 +103,10 @@ public final class RunIndex {
         Execution last = task.executions().isEmpty() ? null : task.executions().getLast();
         return last != null
                 && last.stopReason() == ExecutionLine.Reason.COMPLETED
+                && task.requests().stream()
+                        .noneMatch(line -> line.event() instanceof WorkloadEvent.Cancel
+                                && line.answer().isDefinite()
+                                && !line.answer().isRefused())
                 && faults.hasMachineOutage(
                         last.site(), new Interval(last.endUs(), last.endUs() + FaultTimeline.MAX_LEASE_US));
     }

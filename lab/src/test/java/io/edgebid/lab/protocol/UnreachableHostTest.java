@@ -10,15 +10,18 @@ import static io.edgebid.core.proto.EventKind.EVENT_KIND_STARTED;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_CANCELLED;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_CANCELLING;
+import static io.edgebid.core.proto.TaskState.TASK_STATE_PENDING;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,5 +165,25 @@ class UnreachableHostTest extends AbstractProtocolTest {
         city.listNodes(ORIGIN).forEach(SimulatedNode::resume);
 
         assertThat(city.getTask(ORIGIN, "local").getReady()).isFalse();
+    }
+
+    @Test
+    void failureThatAnUnreachableHostReportsMakesTheTaskPending() {
+        Fault fault = new Fault(Long.MAX_VALUE, Timing.fromMillis(3000));
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setFaults((_, _) -> fault));
+        sendRequest(
+                ORIGIN,
+                ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder()
+                                .setSpec(createTask("failing"))
+                                .setHost(HOST)));
+
+        city.changeLinks(faults -> faults.withPartition(List.of(ORIGIN), null, true));
+        city.advanceMillis(3200);
+
+        assertThat(city.getTask(ORIGIN, "failing"))
+                .extracting(TaskView::getState, TaskView::getFailureCount)
+                .containsExactly(TASK_STATE_PENDING, 1);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setFaults((_, _) -> Fault.NONE));
     }
 }

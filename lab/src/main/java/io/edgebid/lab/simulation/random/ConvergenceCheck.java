@@ -181,7 +181,10 @@ final class ConvergenceCheck {
 
     private boolean matchesHistory(@Nullable TaskView view, TaskTimeline task) {
         if (view == null) {
-            boolean mayHaveExpired = city.getEvents().getNowNanos() > Timing.RETENTION && !task.isExpectedToRun();
+            boolean mayHaveExpired = !task.isExpectedToRun()
+                    && task.executions().stream()
+                            .allMatch(execution -> city.getEvents().getNowNanos() - 1000 * execution.endUs()
+                                    > Timing.subtractDrift(Timing.RETENTION));
             return mayHaveExpired || !hasOutcome(task, RequestOutcome.PLACED);
         }
         boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED) || hasOutcome(task, RequestOutcome.CANCELLING);
