@@ -64,3 +64,30 @@ Readiness is now taken only while messages pass in both directions.
 - **`completed` beside a rerun.** When the completion from a host that had been cut off arrived, the status turned `completed` while the second execution worked
   for another 499 ms. It is now `cancelling` until that one has stopped.
 - **`pending` for a task that does not exist.** A submission whose hold expired before its answer was refused and removed, but its last event was `pending` (71 tasks in one run).
+- **A failure in a one-way partition.** The origin took the host's starts but no readiness, so a failed task counted as `running`. A failure is now a lasting fact too.
+
+## What it cost
+
+360 processes on a 32-core AMD EPYC machine, alternating with release 0.1.0. Waits are in ms, one figure for each run. No run had a violation.
+
+| Scenario | Build | p99 | Release 0.1.0 | Longest wait | Release 0.1.0 |
+|---|---|---|---|---|---|
+| `stadium` | 4e03490, the origin's changes alone | 175, 172, 174 | 171, 169, 179 | 264, 457, 409 | 256, 253, 249 |
+| `stadium` | b9a21f7 | 179, 171, 170 | 174, 169, 171 | 577, 336, 569 | 227, 241, 210 |
+| `herding` | a8824ad | 703, 784, 635 | 620, 690, 536 | 752, 852, 663 | 667, 722, 586 |
+
+Not alternated: `herding` 790 (78052aa) and 698 (b9a21f7); five leader faults 515 and 517; site faults 707 and 644, with 99.2% and 99.1% placed.
+
+`stadium`'s p99 is unchanged, and its median is about 2 ms higher. Two losses are open:
+
+- **`herding` is 13% slower at p99**, and its runs took 8% more processor time. It is bound by the processor. In a profile of the simulator, which took 29 s against 22 s,
+  validating frames was 7% of the samples and describing models in probe replies 4%. I did not measure each change by itself on real processes.
+- **The longest wait of `stadium` doubled.** In simulated `herding`, 4 or 5 of 3,000 requests took over 280 ms, against 0 or 1. The one that I traced had a bid from a site
+  whose round trip was within 1% of the limit, and it waited for a passing sample until the reply timeout instead of starting another round. That wait is not new, and I do not
+  know why it has become more frequent.
+
+## What 100,000 seeds found
+
+The first full run failed 8 seeds. Three were tasks among many bad machines that forgot them faster than they found a good one; a task now remembers 16 instead of 6.
+One was a placement 1 ms over its limit, 1.3 s after its link had changed; a sample far above the window now needs a margin of the whole jitter. Four were errors of
+the checks: ended tasks that had expired (two), an execution that started during its cancel, and a claim by a task whose completion was lost. 2eb567b passes all.
