@@ -477,3 +477,12 @@ From reading the code; we ran none of it.
 | A task whose completion may be lost counts as pending | Yes. An outage of any machine of its site within 5 s suffices, even if the origin has since called it completed or cancelled |
 | An execution that starts during its cancel has 0.9 s | Slightly. It needs an answer other than `cancelled` that names the host, but uses the longest stop timeout, not the configured one |
 | A pending task outranks another only at sites that it may use | Stricter than before. It still ignores the limit of 8 sites, and whether the pending task fits a machine there |
+
+## The pass on 2eb567b
+
+Twenty sessions with seeds 800 to 819, each on its own 8-core virtual machine. Seventeen passed, and two `flood` sessions were stopped before their verdict.
+`--workload surge --faults all --sites 4 --seed 808` reported `api.duration_not_carried`, and did so in three of three repetitions on one host.
+
+The tasks ran up to 0.5 s too long because a node's event loop stalled once, 15 to 18 s after its start, and a gap between steps is not running time. The stalls
+were 287 to 736 ms in all five runs that were examined, and 299 to 356 ms in one of three runs of release 0.1.0. They are not garbage collections: no safepoint
+exceeded 187 ms. The cause is open; a blocking sync is the next suspect. The rule is unchanged.
