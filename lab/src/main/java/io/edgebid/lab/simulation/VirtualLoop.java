@@ -5,6 +5,7 @@ import io.edgebid.node.platform.EventQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -68,6 +69,16 @@ final class VirtualLoop implements EventLoop {
     public void schedule(long delayNanos, Runnable task) {
         // One more nanosecond, so that rounding never makes a timer fire early.
         events.scheduleAt(getVirtualNanos() + toVirtualDuration(delayNanos) + 1, () -> dispatch(task));
+    }
+
+    /** The work runs as one task, but the time for which it blocks delays only {@code onFinished}. */
+    @Override
+    public <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
+        execute(() -> {
+            T result = work.get();
+            schedule(0, () -> onFinished.accept(result));
+            blockedUntilNanos = events.getNowNanos();
+        });
     }
 
     /** Runs {@code task} as soon as this loop can, which may be inside this call. */

@@ -1,5 +1,8 @@
 package io.edgebid.node.platform;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /** The one thread, and the monotonic clock, on which all of a node's logic runs. */
 public interface EventLoop {
     /** Returns nanoseconds since an arbitrary moment before the node started: never negative, below 2^61. */
@@ -9,4 +12,18 @@ public interface EventLoop {
     void execute(Runnable task);
 
     void schedule(long delayNanos, Runnable task);
+
+    /**
+     * Runs {@code work}, which may block on the {@link Disk}, beside the loop, and then passes its result to {@code
+     * onFinished} on the loop. Whatever it throws is fatal. Calls may overlap and finish in any order, so {@code work}
+     * uses only immutable data and files that nothing else uses meanwhile. The caller limits how many it has pending.
+     *
+     * <p>The default suits a loop whose tasks take no time.
+     */
+    default <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
+        execute(() -> {
+            T result = work.get();
+            execute(() -> onFinished.accept(result));
+        });
+    }
 }

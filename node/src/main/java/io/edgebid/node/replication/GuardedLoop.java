@@ -2,6 +2,8 @@ package io.edgebid.node.replication;
 
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.Platform;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * An event loop that stops for good at the first exception. MicroRaft catches what its callbacks throw and continues,
@@ -47,5 +49,10 @@ final class GuardedLoop implements EventLoop {
     @Override
     public void schedule(long delayNanos, Runnable task) {
         platform.loop().schedule(delayNanos, () -> runGuarded(task));
+    }
+
+    @Override
+    public <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
+        platform.loop().executeInBackground(work, result -> runGuarded(() -> onFinished.accept(result)));
     }
 }

@@ -1,5 +1,7 @@
 package io.edgebid.node.transport;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.node.platform.EventLoop;
 import io.netty.bootstrap.Bootstrap;
@@ -19,8 +21,12 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The one thread that runs a node's logic and all of its sockets. It uses epoll where available, with nanosecond
@@ -34,6 +40,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
+    /** A snapshot occupies one for up to seconds, and short writes must not wait behind it. */
+    private static final int BACKGROUND_THREAD_COUNT = 4;
+
+    private static final int BACKGROUND_IDLE_TIMEOUT_SECONDS = 10;
+
+    private final ThreadPoolExecutor backgroundExecutor = new ThreadPoolExecutor(
+            BACKGROUND_THREAD_COUNT,
+            BACKGROUND_THREAD_COUNT,
+            BACKGROUND_IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("background", /* daemon= */ true));
     private final boolean usesEpoll = Epoll.isAvailable();
     private final BootClock clock = BootClock.createSystemClock();
     private final Consumer<Throwable> fatalErrorHandler;
@@ -46,6 +64,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** {@code fatalErrorHandler} gets whatever a task throws, since the node's state is then unknown. */
     public NettyEventLoop(Consumer<Throwable> fatalErrorHandler) {
         this.fatalErrorHandler = fatalErrorHandler;
+        backgroundExecutor.allowCoreThreadTimeOut(true);
     }
 
     @Override
@@ -61,6 +80,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public void schedule(long delayNanos, Runnable task) {
         var _ = executor.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
+        var _ = CompletableFuture.supplyAsync(work, backgroundExecutor)
+                .whenComplete((result, error) -> execute(() -> {
+                    if (error == null) {
+                        onFinished.accept(result);
+                    } else {
+                        reportFatalError(requireNonNullElse(error.getCause(), error));
+                    }
+                }));
     }
 
     /** Binds {@code address}. The listener accepts nothing until its {@code autoRead} option is turned on. */
@@ -100,6 +131,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         executor.parent()
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        // Interrupts file operations, and waits, so that nothing is written once the data directory is unlocked.
+        backgroundExecutor.shutdownNow();
+        backgroundExecutor.close();
     }
 
     Bootstrap createBootstrap() {

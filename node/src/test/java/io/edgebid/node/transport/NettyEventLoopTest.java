@@ -10,6 +10,7 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,23 @@ class NettyEventLoopTest {
         assertThat(takeNext(fatalErrors)).isSameAs(failure);
         loop.schedule(1, task);
         assertThat(takeNext(fatalErrors)).isSameAs(failure);
+        loop.executeInBackground(
+                () -> {
+                    throw failure;
+                },
+                _ -> {});
+        assertThat(takeNext(fatalErrors)).isSameAs(failure);
+    }
+
+    @Test
+    void runsTasksWhileBackgroundWorkBlocks() throws Exception {
+        CompletableFuture<Thread> loopThread = new CompletableFuture<>();
+        BlockingQueue<Boolean> finishedOnLoop = new LinkedBlockingQueue<>();
+
+        loop.executeInBackground(loopThread::join, thread -> finishedOnLoop.add(thread == Thread.currentThread()));
+        loop.execute(() -> loopThread.complete(Thread.currentThread()));
+
+        assertThat(takeNext(finishedOnLoop)).isTrue();
     }
 
     @Test
