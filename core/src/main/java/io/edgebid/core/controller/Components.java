@@ -83,7 +83,7 @@ final class Components {
         shedding = new SheddingState(context, capacity);
         bidder = new Bidder(context, capacity, shedding, policy);
         requests = new RequestTable(context);
-        manager = new Manager(context, peers, prober, grantor, policy, requests::isOverloaded);
+        manager = new Manager(context, peers, prober, grantor, policy, requests.getAdmission()::isOverloaded);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
         supervisor = new ExecutionSupervisor(context, workers, holder, selector, quarantines);
         host = new Host(context, supervisor);

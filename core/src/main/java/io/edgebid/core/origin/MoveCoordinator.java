@@ -13,7 +13,6 @@ import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.Manager;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.negotiation.Refusals;
-import io.edgebid.core.origin.ConcurrencyLimiter.Decision;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -39,7 +38,6 @@ import java.util.function.Consumer;
  */
 public final class MoveCoordinator {
     private static final int MAX_MOVE_COUNT = 10_000;
-    private static final long ADMISSION_RETRY_INTERVAL = Timing.fromMillis(20);
     private static final long SUSPEND_RETRY_INTERVAL = Timing.fromMillis(200);
 
     private final LeaderContext context;
@@ -230,21 +228,20 @@ public final class MoveCoordinator {
         if (move.request == null) {
             findSite(move, /* admitted= */ true);
         } else {
-            requests.getLimiter().recordArrival(context.getNowNanos());
-            requestAdmission(move, move.request.getIdempotencyKey());
+            requests.getAdmission()
+                    .enqueue(
+                            move.request.getIdempotencyKey(),
+                            move.spec.getPriority(),
+                            move.startNanos,
+                            () -> findSite(move, /* admitted= */ true),
+                            () -> refuseUnadmitted(move));
         }
     }
 
-    private void requestAdmission(Move move, String idempotencyKey) {
-        if (move.closed) {
-            return;
-        }
-        Decision decision =
-                requests.getLimiter().decideAdmission(idempotencyKey, move.startNanos, context.getNowNanos());
-        if (decision == Decision.ADMIT || manager.isCutOff()) {
-            findSite(move, decision == Decision.ADMIT);
-        } else if (decision == Decision.DEFER) {
-            context.schedule(ADMISSION_RETRY_INTERVAL, () -> requestAdmission(move, idempotencyKey));
+    /** The open requests of an origin that is cut off wait for the network, so its refusal names that cause. */
+    private void refuseUnadmitted(Move move) {
+        if (manager.isCutOff()) {
+            findSite(move, /* admitted= */ false);
         } else {
             refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
         }

@@ -33,12 +33,12 @@ public final class RequestTable {
     private final LeaderContext context;
     private final OutcomeTable outcomes;
     private final Map<String, Entry> openByKey = new HashMap<>();
-    private final ConcurrencyLimiter limiter;
+    private final AdmissionQueue admission;
 
     public RequestTable(LeaderContext context) {
         this.context = context;
         this.outcomes = context.getLedger().getOutcomes();
-        this.limiter = new ConcurrencyLimiter(context.getTimers().getDelay()::isSaturated);
+        this.admission = new AdmissionQueue(context);
     }
 
     /** Returns whether the request is new and must be executed. A duplicate gets, or waits for, the original's reply. */
@@ -92,7 +92,7 @@ public final class RequestTable {
     public void answer(OpenRequest request, ClientReply reply) {
         Entry entry = openByKey.remove(request.getIdempotencyKey());
         if (entry != null) {
-            limiter.recordAnswer(request.getIdempotencyKey(), reply.getAnswer(), context.getNowNanos());
+            admission.recordAnswer(request.getIdempotencyKey(), reply.getAnswer());
             store(request, reply);
             entry.callers().forEach(caller -> sendReply(caller, reply));
         }
@@ -107,14 +107,9 @@ public final class RequestTable {
                                 .setReply(reply)));
     }
 
-    /** Returns whether this origin is refusing the requests that exceed its concurrency limit. */
-    public boolean isOverloaded() {
-        return limiter.isOverloaded(context.getNowNanos());
-    }
-
     /** The caller refuses through {@link #answer}, which also ends an admission. */
-    ConcurrencyLimiter getLimiter() {
-        return limiter;
+    public AdmissionQueue getAdmission() {
+        return admission;
     }
 
     /** Takes over a request that an earlier leader placed but did not answer. */
