@@ -2,6 +2,7 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
@@ -11,6 +12,7 @@ import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
+import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Release;
@@ -62,6 +64,7 @@ public final class SiteController {
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
+        raiseFormat();
         notifier.tick(quorum.getVoters());
         components.origin.expireReadiness(leaderContactNanos);
         runWhenWorkersKnown(this::start);
@@ -166,6 +169,7 @@ public final class SiteController {
 
     private void tick() {
         context.schedule(TICK_INTERVAL, this::tick);
+        raiseFormat();
         components.supervisor.tick();
         endTransaction();
         components.grantor.tick(components.origin);
@@ -179,6 +183,13 @@ public final class SiteController {
         components.prober.tick();
         notifier.tick(quorum.getVoters());
         Retention.removeExpiredRows(context);
+    }
+
+    private void raiseFormat() {
+        if (!context.getLedger().hasFormat(Ledger.FORMAT_VERSION)
+                && quorum.getCommonFormatVersion() >= Ledger.FORMAT_VERSION) {
+            context.write(LedgerRecord.newBuilder().setPutFormatVersion(Ledger.FORMAT_VERSION));
+        }
     }
 
     private void openEnvelope(String site, SiteEnvelope envelope, long arrivalNanos) {

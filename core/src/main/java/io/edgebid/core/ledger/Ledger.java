@@ -26,10 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     /** Each version so far only adds fields and records, so an earlier one needs no migration. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
+
+    /** The format of a ledger until its leader raises it. Every release with this wire protocol can apply it. */
+    private static final int INITIAL_FORMAT_VERSION = 2;
 
     public static final LedgerSnapshot EMPTY =
-            LedgerSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+            LedgerSnapshot.newBuilder().setFormatVersion(INITIAL_FORMAT_VERSION).build();
 
     // Limits on an origin's tasks, and again on a host's reservations. They bound the heap, and the time for which a
     // snapshot or a new leader's copy blocks the event loop (journal/audit.md, journal/retained-rows.md).
@@ -55,6 +58,7 @@ public final class Ledger {
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
+    private int formatVersion;
     private long term;
     private long minimumTerm;
     private long groupEpoch;
@@ -71,6 +75,7 @@ public final class Ledger {
         tasks.raiseMinimumEpoch(counters.getMinimumEpoch());
         this.events = new EventTable(counters.getEventHorizon(), tasks::findById);
         this.reservations = new ReservationTable(capacity, this::reportChange);
+        setFormatVersion(counters.getFormatVersion());
         this.term = counters.getTerm();
         this.minimumTerm = counters.getMinimumTerm();
         this.groupEpoch = counters.getGroupEpoch();
@@ -79,10 +84,6 @@ public final class Ledger {
 
     public static Ledger restore(
             Site site, LedgerSnapshot snapshot, long nowNanos, Consumer<CapacityChange> changeListener) {
-        if (snapshot.getFormatVersion() < 1 || snapshot.getFormatVersion() > FORMAT_VERSION) {
-            throw new IllegalStateException("ledger format version must be from 1 to %d, got %d"
-                    .formatted(FORMAT_VERSION, snapshot.getFormatVersion()));
-        }
         Ledger ledger = new Ledger(site, snapshot, changeListener);
         ledger.restoreRowBlocks(snapshot, nowNanos);
         snapshot.getRecordsList().forEach(record -> ledger.applyRecovered(record, nowNanos));
@@ -152,6 +153,7 @@ public final class Ledger {
             case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
+            case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
             case PUT_MINIMUM_TERM -> minimumTerm = record.getPutMinimumTerm();
             case PUT_DEPARTURE ->
                 departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
@@ -161,6 +163,15 @@ public final class Ledger {
             case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
+    }
+
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Returns whether every node that can lead this site understands what format {@code version} added. */
+    public boolean hasFormat(int version) {
+        return formatVersion >= version;
     }
 
     /** Returns the number of the current leadership, which no other leader of this site has had. */
@@ -233,6 +244,14 @@ public final class Ledger {
         return revoked != null && revoked.getGenerationId() >= lease.getGenerationId();
     }
 
+    private void setFormatVersion(int version) {
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "ledger format version must be from 1 to %d, got %d".formatted(FORMAT_VERSION, version));
+        }
+        formatVersion = Math.max(version, INITIAL_FORMAT_VERSION);
+    }
+
     private static List<String> toSitePair(LeaseId lease) {
         return List.of(lease.getOrigin(), lease.getHost());
     }
@@ -248,7 +267,8 @@ public final class Ledger {
     }
 
     private LedgerSnapshot.Builder describeCounters() {
-        return EMPTY.toBuilder()
+        return LedgerSnapshot.newBuilder()
+                .setFormatVersion(formatVersion)
                 .setTerm(term)
                 .setMinimumTerm(minimumTerm)
                 .setGroupEpoch(groupEpoch)

@@ -9,4 +9,7 @@ public interface Quorum {
 
     /** Returns how many more voters may crash before the site stops committing. It is 0 unless this node leads. */
     int getFailureTolerance();
+
+    /** Returns the highest ledger format that every voter and learner has advertised; 0 while one has not. */
+    int getCommonFormatVersion();
 }

@@ -80,8 +80,10 @@ public final class EnvelopeRouter {
         if (messages.isEmpty()) {
             return;
         }
-        SiteEnvelope.Builder header =
-                SiteEnvelope.newBuilder().setLeader(context.getNode().index()).addAllVoters(voters.get());
+        SiteEnvelope.Builder header = SiteEnvelope.newBuilder()
+                .setLeader(context.getNode().index())
+                .addAllVoters(voters.get())
+                .setFormatVersion(context.getLedger().getFormatVersion());
         messages.drain((site, siteMessages) -> {
             context.setTime(clock.getAsLong());
             header.setSent(LeaderTime.newBuilder()

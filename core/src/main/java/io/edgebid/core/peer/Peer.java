@@ -25,6 +25,7 @@ public final class Peer {
     private @Nullable ModelSupport models;
     private List<Integer> voters;
     private int leader;
+    private int formatVersion;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
     private long receiptNanos = Timing.NEVER;
     private long unansweredSinceNanos = Timing.NEVER;
@@ -84,6 +85,19 @@ public final class Peer {
     /** Returns whether the site's last probe reply showed that none of its machines can run the task. */
     public boolean lacksModel(TaskSpec spec) {
         return models != null && !Models.supports(models, spec);
+    }
+
+    /** Returns whether the site has said that it understands what ledger format {@code version} added to the protocol. */
+    public boolean hasFormat(int version) {
+        return formatVersion >= version;
+    }
+
+    int getFormatVersion() {
+        return formatVersion;
+    }
+
+    void setFormatVersion(int version) {
+        formatVersion = version;
     }
 
     void setModels(@Nullable ModelSupport newModels) {
@@ -146,6 +160,7 @@ public final class Peer {
             }
             receivedSequenceNumber = 0;
             gapReported = envelope.getGapSeen();
+            formatVersion = envelope.getFormatVersion();
             latestTime = sent;
             receiptNanos = nowNanos;
             setRoute(envelope.getLeader(), envelope.getVotersList());

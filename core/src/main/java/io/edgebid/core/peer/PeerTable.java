@@ -38,6 +38,7 @@ public final class PeerTable {
             if (context.getDirectory().containsSite(summary.getSite())) {
                 Peer peer = getPeer(summary.getSite());
                 peer.setRoute(summary.getLeader(), summary.getVotersList());
+                peer.setFormatVersion(summary.getFormatVersion());
                 peer.getRtt().importWindowMicros(summary.getRttSamplesMicrosList());
                 if (summary.getCandidate()) {
                     candidates.add(peer);
@@ -105,6 +106,7 @@ public final class PeerTable {
                         .setLeader(peer.getLeader())
                         .addAllVoters(peer.getVoters())
                         .addAllRttSamplesMicros(peer.getRtt().exportWindowMicros())
+                        .setFormatVersion(peer.getFormatVersion())
                         .setCandidate(candidateSet.contains(peer))
                         .build())
                 .toList();

@@ -2,6 +2,7 @@ package io.edgebid.core.worker;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
@@ -309,6 +310,7 @@ public final class Worker {
         return WorkerReport.newBuilder()
                 .setIncarnation(incarnation)
                 .setSentNanos(nowNanos)
+                .setFormatVersion(Ledger.FORMAT_VERSION)
                 .setShuttingDown(shuttingDown)
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())

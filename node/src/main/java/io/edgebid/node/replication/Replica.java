@@ -12,6 +12,9 @@ public interface Replica {
     /** Returns the highest format of entries and snapshots that this replica can apply. */
     int getFormatVersion();
 
+    /** Returns the format of the state so far, which a new member must be able to apply. Only called while leading. */
+    int getStateFormatVersion();
+
     /**
      * Applies a committed entry.
      *

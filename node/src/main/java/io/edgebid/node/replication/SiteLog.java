@@ -132,6 +132,7 @@ public final class SiteLog implements ReplicatedLog {
 
     private void handleMessage(int node, ReplicationMessage message) {
         Endpoint sender = new Endpoint(node, message.getSenderIncarnation());
+        peers.recordFormat(sender, message.getMaxLedgerFormat());
         boolean addressed =
                 message.getRecipientIncarnation() == local.getEndpoint().incarnation();
         if (message.hasStatus()) {
@@ -232,6 +233,16 @@ public final class SiteLog implements ReplicatedLog {
     public int getFailureTolerance() {
         RaftMember member = local.getMember();
         return member == null ? 0 : member.getFailureTolerance();
+    }
+
+    @Override
+    public int getCommonFormatVersion() {
+        RaftMember member = local.getMember();
+        return member == null
+                ? 0
+                : member.getState().remoteMembers().stream()
+                        .mapToInt(endpoint -> peers.getFormatVersion((Endpoint) endpoint))
+                        .reduce(local.getReplica().getFormatVersion(), Math::min);
     }
 
     @Override

@@ -8,12 +8,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** The statuses that other nodes of the site sent within the last second. */
+/** The statuses that other nodes of the site sent within the last second, and the formats that they advertise. */
 final class StatusTable {
     private static final long STATUS_LIFETIME_NANOS = 1_000_000_000;
 
     private final EventLoop loop;
     private final Map<Integer, Peer> peersByNode = new TreeMap<>();
+
+    private final Map<Integer, AdvertisedFormat> formatsByNode = new TreeMap<>();
+
+    private record AdvertisedFormat(long incarnation, int version) {}
 
     record Peer(Endpoint endpoint, PeerStatus status, long receivedNanos) {}
 
@@ -23,6 +27,16 @@ final class StatusTable {
 
     void recordStatus(Endpoint sender, PeerStatus status) {
         peersByNode.put(sender.node(), new Peer(sender, status, loop.nanoTime()));
+    }
+
+    void recordFormat(Endpoint sender, int version) {
+        formatsByNode.put(sender.node(), new AdvertisedFormat(sender.incarnation(), version));
+    }
+
+    /** Returns the highest ledger format that this incarnation can apply; 0 unless it sent its node's last message. */
+    int getFormatVersion(Endpoint endpoint) {
+        AdvertisedFormat format = formatsByNode.get(endpoint.node());
+        return format != null && format.incarnation() == endpoint.incarnation() ? format.version() : 0;
     }
 
     void expireStatuses() {

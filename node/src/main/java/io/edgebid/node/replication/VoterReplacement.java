@@ -75,6 +75,8 @@ final class VoterReplacement {
         if (needsVoter()) {
             // A restarted voter comes first, since other sites are connected to its node.
             listStandbys().stream()
+                    .filter(standby -> peers.getFormatVersion(standby)
+                            >= local.getReplica().getStateFormatVersion())
                     .min(Comparator.comparing(standby -> !local.getVoters().contains(standby.node())))
                     .ifPresent(standby -> changeMembership(standby, MembershipChangeMode.ADD_LEARNER));
         }

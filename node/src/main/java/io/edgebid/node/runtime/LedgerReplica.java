@@ -72,6 +72,11 @@ final class LedgerReplica implements Replica {
         return Ledger.FORMAT_VERSION;
     }
 
+    @Override
+    public int getStateFormatVersion() {
+        return ledger.getFormatVersion();
+    }
+
     /**
      * Returns the log entry for this leader's {@code batch}. Its commit applies that same object, so the controller's
      * ledger and this one share their rows (journal/single-origin.md).

@@ -40,6 +40,11 @@ final class CheckedReplica implements Replica {
         return formatVersion;
     }
 
+    @Override
+    public int getStateFormatVersion() {
+        return writtenFormatVersion;
+    }
+
     private void rejectDataUnless(boolean applicable) {
         if (!applicable) {
             rejectionCount++;

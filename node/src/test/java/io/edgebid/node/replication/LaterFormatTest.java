@@ -47,7 +47,19 @@ class LaterFormatTest {
         assertThat(formatsByIncarnation.values()).containsExactlyInAnyOrder(1, 2, 2);
     }
 
-    /** With 40 entries the node's next attempt gets a snapshot that it cannot install. */
+    @Test
+    void hasACommonFormatOnlyOnceEveryMemberAdvertisesIt() {
+        startSite(3);
+        assertThat(site.awaitLeader().log.getCommonFormatVersion()).isOne();
+
+        site.formatVersions.put(0, 2);
+        site.restartNode(0);
+        site.runUntil(5000, site::hasAllVoters);
+
+        assertThat(site.awaitLeader().log.getCommonFormatVersion()).isEqualTo(2);
+    }
+
+    /** The leader does not add it again, with or without a snapshot after the entry. */
     @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void withdrawsWithoutLeadingUntilItIsUpgraded(int entryCount) {
@@ -55,6 +67,7 @@ class LaterFormatTest {
         SimulatedNode outdated = site.nodes.getFirst();
 
         commitLaterFormat(entryCount);
+        assertThat(site.nodes).filteredOn(node -> node.log.isWithdrawn()).containsExactly(outdated);
         for (int step = 0; step < 7; step++) {
             site.awaitLeader().log.transferLeadership(() -> {});
             site.runFor(10_000);
@@ -62,10 +75,9 @@ class LaterFormatTest {
         }
 
         assertThat(outdated.alive).isTrue();
-        assertThat(site.nodes).filteredOn(node -> node.log.isWithdrawn()).containsExactly(outdated);
         assertThat(outdated.log.isVoter()).isFalse();
         assertThat(outdated.replica.entryCount).isLessThanOrEqualTo(entryCount);
-        assertThat(outdated.replica.rejectionCount).isEqualTo(3);
+        assertThat(outdated.replica.rejectionCount).isOne();
         assertThat(site.awaitLeader().log.getFailureTolerance()).isZero();
 
         site.formatVersions.put(0, 2);
