@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.ProtocolMessageEnum;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -69,6 +70,7 @@ final class FrameRules {
             entry(".duration_ms", new Range(0, 1_000L * ApiLimits.MAX_DURATION_S)),
             entry(".latency_limit_ms", new Range(0, ApiLimits.MAX_LATENCY_LIMIT_MS)),
             entry(".age_nanos", new Range(0, Timing.RETENTION)),
+            entry("BlobReference.size", new Range(0, Checkpoints.MAX_STATE_BYTES)),
             entry(".shed_task_count", new Range(0, ApiLimits.MAX_SHED_TASK_COUNT)),
             entry(".rtt_samples_micros", new Range(0, Integer.MAX_VALUE)),
             entry(".max_execution_count", new Range(-1, Integer.MAX_VALUE)),
@@ -109,7 +111,8 @@ final class FrameRules {
             entry(".idempotency_key", new TextLimit(2 * ApiLimits.MAX_IDEMPOTENCY_KEY_LENGTH, false)),
             entry(".endpoint", new TextLimit(2048, false)),
             entry(".after_id", new TextLimit(16 << 10, false)),
-            entry("Checkpoint.state", new TextLimit(4096, false)),
+            entry("Checkpoint.state", new TextLimit(Checkpoints.MAX_INLINE_BYTES, false)),
+            entry("BlobReference.sha256", new TextLimit(32, false)),
             entry("Frame.replication", new TextLimit(Integer.MAX_VALUE, false)));
 
     /** For a list that no row stores, and that costs time and memory in proportion to its frame. */
