@@ -31,14 +31,13 @@ public record ProcessExecutorConfig(
     public static final String ENDPOINT_PATTERN = "[!-~]{1,256}";
     public static final int DEFAULT_FIRST_PORT = 7500;
     public static final int DEFAULT_LAST_PORT = 7999;
-    public static final int DEFAULT_STOP_TIMEOUT_MS = 500;
 
+    private static final int DEFAULT_STOP_TIMEOUT_MS = 10_000;
     private static final int MAX_MODEL_COUNT = 256;
     private static final int MAX_PORT = 65_535;
     private static final double MIN_SECONDS = 0.1;
     private static final double MAX_SECONDS = 86_400;
-    /** An offload is refused unless its task has stopped 1.3 s after the request. */
-    private static final int MAX_STOP_TIMEOUT_MS = 800;
+    private static final int MAX_STOP_TIMEOUT_MS = 300_000;
 
     public ProcessExecutorConfig {
         ApiLimits.checkRange("the number of models", models.size(), 1, MAX_MODEL_COUNT);
@@ -48,6 +47,10 @@ public record ProcessExecutorConfig(
         ApiLimits.checkRange("last_port", requireNonNullElse(lastPort, DEFAULT_LAST_PORT), first, MAX_PORT);
         ApiLimits.checkRange("stop_timeout_ms", requireNonNullElse(stopTimeoutMs, 0), 0, MAX_STOP_TIMEOUT_MS);
         checkEndpointText("host", host);
+    }
+
+    public int getStopTimeoutMs() {
+        return requireNonNullElse(stopTimeoutMs, DEFAULT_STOP_TIMEOUT_MS);
     }
 
     /**

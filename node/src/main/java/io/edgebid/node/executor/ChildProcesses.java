@@ -1,42 +1,45 @@
 package io.edgebid.node.executor;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Finds a child with one read if it can. {@link ProcessHandle#children} reads every process of the host, and a stop waits for it. */
+/** Finds children with one read if it can. {@link ProcessHandle#children} reads every process of the host, and a stop waits for it. */
 final class ChildProcesses {
     /** Needs CONFIG_PROC_CHILDREN, which Jetson kernels lack. */
     private static final boolean HAS_CHILDREN_FILE = Files.isReadable(getChildrenPath(ProcessHandle.current()));
 
     private ChildProcesses() {}
 
-    /** Returns the oldest child of {@code parent}, which has one thread, unless it has none or has exited. */
+    /** {@code parent} has one thread. A child that has exited is listed until it is reaped. */
+    static List<ProcessHandle> listChildren(ProcessHandle parent) {
+        if (!HAS_CHILDREN_FILE) {
+            return parent.children().toList();
+        }
+        // Either pid may have been reused by now. A handle also compares start times.
+        return Stream.of(readFile(getChildrenPath(parent)).split(" ", -1))
+                .filter(pid -> !pid.isBlank())
+                .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+                .filter(child -> child.parent().equals(Optional.of(parent)))
+                .toList();
+    }
+
+    /** Returns the only child of a wrapper, unless it has none or has exited. */
     static Optional<ProcessHandle> findChild(ProcessHandle parent) {
-        return HAS_CHILDREN_FILE ? readChild(parent) : scanForChild(parent);
+        return listChildren(parent).stream().findFirst();
     }
 
-    static Optional<ProcessHandle> scanForChild(ProcessHandle parent) {
-        return parent.children()
-                .min(Comparator.comparing((ProcessHandle child) ->
-                                child.info().startInstant().orElse(Instant.MAX))
-                        .thenComparingLong(ProcessHandle::pid));
-    }
-
-    private static Optional<ProcessHandle> readChild(ProcessHandle parent) {
+    /** Reads a file of /proc. Returns an empty text for a process that has exited. */
+    static String readFile(Path file) {
         try {
-            String pid =
-                    Files.readString(getChildrenPath(parent)).split(" ", -1)[0].strip();
-            // Either pid may have been reused by now. A handle also compares start times.
-            return pid.isEmpty()
-                    ? Optional.empty()
-                    : ProcessHandle.of(Long.parseLong(pid))
-                            .filter(child -> child.parent().equals(Optional.of(parent)));
+            return Files.readString(file, ISO_8859_1);
         } catch (IOException _) {
-            return Optional.empty();
+            return "";
         }
     }
 

@@ -57,8 +57,9 @@ final class KillTimer {
                 setTimer.invokeExact(timerId.get(ADDRESS, 0), TIMER_ABSTIME, setting, MemorySegment.NULL));
     }
 
+    /** Links a function of the C library that returns an int. */
     @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+    static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(
                 linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));

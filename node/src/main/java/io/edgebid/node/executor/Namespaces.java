@@ -44,7 +44,8 @@ final class Namespaces {
 
     /**
      * Runs {@code command} in a nested namespace. It cannot undo the node's mounts: either it loses the right to, or the
-     * kernel locks them because a nested user namespace inherits them.
+     * kernel locks them because a nested user namespace inherits them. It has its own session, so that a signal to its
+     * process group does not reach its wrappers.
      */
     static List<String> wrapInTaskNamespace(Path workingDirectory, List<String> command) throws IOException {
         List<String> wrapper = List.of("--wd", workingDirectory.toString(), "--", findProgram("sh"), "-c");
@@ -52,7 +53,7 @@ final class Namespaces {
             return joinWords(
                     createUnshareCommand(TaskUser.listMappingOptions()),
                     wrapper,
-                    List.of(INIT_SCRIPT.formatted(""), "edgebid"),
+                    List.of(INIT_SCRIPT.formatted(""), "edgebid", findProgram("setsid")),
                     command);
         }
         // Root owns the pipes, and many programs open them again by these names.
@@ -60,7 +61,7 @@ final class Namespaces {
         return joinWords(
                 createUnshareCommand(List.of()),
                 wrapper,
-                List.of(INIT_SCRIPT.formatted(sharePipes), "edgebid", findProgram("setpriv")),
+                List.of(INIT_SCRIPT.formatted(sharePipes), "edgebid", findProgram("setsid"), findProgram("setpriv")),
                 TaskUser.listSetprivOptions(),
                 command);
     }

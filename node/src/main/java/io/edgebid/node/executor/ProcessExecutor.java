@@ -169,6 +169,6 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 new Placeholders(host, allocation.port(), allocation.slots(), assignment.getFencingToken()),
                 new SecretReferences(secretDirectory == null ? null : fileSystem.resolvePath(secretDirectory)),
                 fileSystem.getWorkingDirectory(),
-                requireNonNullElse(config.stopTimeoutMs(), ProcessExecutorConfig.DEFAULT_STOP_TIMEOUT_MS));
+                config.getStopTimeoutMs());
     }
 }

@@ -1,6 +1,6 @@
 package io.edgebid.node.executor;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.edgebid.node.executor.ChildProcesses.readFile;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -109,14 +109,5 @@ record StoppedProcesses(Map<Path, Long> cpuTicks, boolean blocksTask, boolean in
     private static boolean isCommandProcess(Path entry) {
         String name = String.valueOf(entry.getFileName());
         return Character.isDigit(name.charAt(0)) && !name.equals(INIT_PID);
-    }
-
-    /** Returns an empty text for a process that has exited. */
-    private static String readFile(Path file) {
-        try {
-            return Files.readString(file, ISO_8859_1);
-        } catch (IOException _) {
-            return "";
-        }
     }
 }

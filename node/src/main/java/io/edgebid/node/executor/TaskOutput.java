@@ -1,19 +1,18 @@
 package io.edgebid.node.executor;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
 
 /** Reads a task process's output: applies its reports, and logs a bounded part of the rest. */
 final class TaskOutput {
-    /** A frame must hold the checkpoints of all of a node's tasks, or of a full envelope. */
-    static final int MAX_CHECKPOINT_BYTES = 4096;
-
     private static final String REPORT_PREFIX = "edgebid:";
-    private static final int MAX_LINE_LENGTH = 2 * MAX_CHECKPOINT_BYTES;
+    private static final ByteString CHECKPOINT_PREFIX = ByteString.copyFromUtf8(REPORT_PREFIX + "checkpoint ");
+    private static final int MAX_LINE_BYTES = 8192;
     private static final int MAX_LOGGED_LINE_LENGTH = 1000;
     private static final int MAX_LOGGED_LINE_COUNT = 100;
     private static final int LOG_INTERVAL_SECONDS = 10;
@@ -73,29 +72,37 @@ final class TaskOutput {
         return reportNanos;
     }
 
-    /** Blocks until the end of {@code reader}. An unterminated last line may be torn, so it is never a report. */
-    void readLines(Reader reader, boolean hasReports) {
-        StringBuilder line = new StringBuilder();
-        try (reader) {
-            for (int character = reader.read(); character >= 0; character = reader.read()) {
-                if (character == '\n') {
-                    handleLine(line.toString(), hasReports);
-                    line.setLength(0);
-                } else if (line.length() < MAX_LINE_LENGTH) {
-                    line.append((char) character);
+    /** Blocks until the end of {@code stream}. An unterminated last line may be torn, so it is never a report. */
+    void readLines(InputStream stream, boolean hasReports) {
+        // One byte more than the longest checkpoint shows that the limit was exceeded.
+        int maxLineBytes = hasReports ? CHECKPOINT_PREFIX.size() + Checkpoints.MAX_STATE_BYTES + 1 : MAX_LINE_BYTES;
+        ByteString.Output line = ByteString.newOutput();
+        byte[] buffer = new byte[MAX_LINE_BYTES];
+        try (stream) {
+            for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
+                for (int start = 0, end = 0; start < length; start = ++end) {
+                    while (end < length && buffer[end] != '\n') {
+                        end++;
+                    }
+                    line.write(buffer, start, Math.min(end - start, maxLineBytes - line.size()));
+                    if (end < length) {
+                        handleLine(line.toByteString(), hasReports);
+                        line = ByteString.newOutput();
+                    }
                 }
             }
         } catch (IOException e) {
             logLine("cannot read the output: " + e.getMessage());
         }
-        if (hasReports && line.toString().startsWith(REPORT_PREFIX + "checkpoint")) {
+        if (hasReports && line.toByteString().startsWith(CHECKPOINT_PREFIX)) {
             dropCheckpoint("its line has no line terminator");
-        } else if (!line.isEmpty()) {
-            logLine(line.toString());
+        } else if (line.size() > 0) {
+            handleLine(line.toByteString(), false);
         }
     }
 
-    private void handleLine(String line, boolean hasReports) {
+    private void handleLine(ByteString bytes, boolean hasReports) {
+        String line = bytes.substring(0, Math.min(bytes.size(), MAX_LINE_BYTES)).toStringUtf8();
         if (!hasReports || !line.startsWith(REPORT_PREFIX)) {
             logLine(line);
             return;
@@ -105,7 +112,7 @@ final class TaskOutput {
         String value = parts.length > 1 ? parts[1] : "";
         switch (parts[0].strip()) {
             case "ready" -> handleReady(value.strip());
-            case "checkpoint" -> handleCheckpoint(ByteString.copyFromUtf8(value));
+            case "checkpoint" -> handleCheckpoint(bytes.substring(Math.min(bytes.size(), CHECKPOINT_PREFIX.size())));
             case "heartbeat" -> {}
             case "completed" -> {
                 completed = true;
@@ -128,8 +135,10 @@ final class TaskOutput {
     }
 
     private void handleCheckpoint(ByteString checkpoint) {
-        if (checkpoint.isEmpty() || checkpoint.size() > MAX_CHECKPOINT_BYTES) {
-            dropCheckpoint("it must have 1 to " + MAX_CHECKPOINT_BYTES + " bytes");
+        if (checkpoint.isEmpty() || checkpoint.size() > Checkpoints.MAX_STATE_BYTES) {
+            dropCheckpoint("it must have 1 to " + Checkpoints.MAX_STATE_BYTES + " bytes");
+        } else if (!checkpoint.isValidUtf8()) {
+            dropCheckpoint("it is not valid UTF-8");
         } else {
             state = checkpoint;
             checkpointError = "";

@@ -33,6 +33,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     private final HealthMonitor monitor;
     private final LongUnaryOperator expiryToDeadline;
     private final AtomicBoolean modelReportsReadiness;
+    private final ActiveClock clock = new ActiveClock();
     private final TaskOutput output;
     private final ProcessHealth health;
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
@@ -160,11 +161,10 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
                 Namespaces.wrapInTaskNamespace(launch.workingDirectory(), launch.createCommand())));
         builder.environment().putAll(launch.createEnvironment());
         Process wrapper = builder.start();
-        Thread errorReader = startThread(() -> output.readLines(wrapper.errorReader(UTF_8), false));
-        Thread reportReader = startThread(() -> {
-            writeInput(wrapper, input);
-            output.readLines(wrapper.inputReader(UTF_8), true);
-        });
+        // The input can exceed a pipe's capacity, and a command need not read it.
+        startThread(() -> writeInput(wrapper, input));
+        Thread errorReader = startThread(() -> output.readLines(wrapper.getErrorStream(), false));
+        Thread reportReader = startThread(() -> output.readLines(wrapper.getInputStream(), true));
 
         Optional<ProcessHandle> parent = Optional.empty();
         Optional<ProcessHandle> init = Optional.empty();
@@ -203,13 +203,9 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     private void stopCommand(CompletableFuture<ProcessHandle> exit, List<ProcessHandle> wrappers)
             throws InterruptedException {
         ProcessHandle init = wrappers.getLast();
-        Optional<ProcessHandle> command = killRequest.isDone() ? Optional.empty() : ChildProcesses.findChild(init);
-        if (command.isPresent()) {
-            command.get().destroy();
-            CompletableFuture.anyOf(exit, killRequest)
-                    .completeOnTimeout(false, launch.stopTimeoutMs(), TimeUnit.MILLISECONDS)
-                    .join();
-            stopTimedOut = !exit.isDone() && !killRequest.isDone();
+        if (!exit.isDone() && !killRequest.isDone()) {
+            stopTimedOut = !new GracefulStop(init, CompletableFuture.anyOf(exit, killRequest), clock)
+                    .stopWithin(launch.stopTimeoutMs());
         }
         // Outermost first, or unshare would print an error about its child's SIGKILL.
         wrappers.forEach(ProcessHandle::destroyForcibly);

@@ -16,7 +16,7 @@ class ChildProcessesTest {
         ProcessHandle child = ProcessHandle.of(childPid).orElseThrow();
         try {
             assertThat(ChildProcesses.findChild(shell.toHandle())).contains(child);
-            assertThat(ChildProcesses.scanForChild(shell.toHandle())).contains(child);
+            assertThat(ChildProcesses.listChildren(shell.toHandle())).containsExactly(child);
             assertThat(ChildProcesses.findChild(child)).isEmpty();
         } finally {
             child.destroyForcibly();

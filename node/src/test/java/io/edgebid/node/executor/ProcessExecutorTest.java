@@ -96,6 +96,43 @@ class ProcessExecutorTest {
     }
 
     @Test
+    void passesACheckpointOfOneMebibyteInBothDirections() throws Exception {
+        String state = "é".repeat(1 << 19);
+        createExecutor("echo edgebid:ready; grep -o '\"checkpoint\":\"[^\"]*' | sed 's/.*\"/edgebid:checkpoint /'");
+
+        Progress result = new Task(1, LONG_LEASE, state).waitUntilEnded();
+
+        assertThat(result.checkpointError()).isEmpty();
+        assertThat(result.state().equals(ByteString.copyFromUtf8(state))).isTrue();
+    }
+
+    @Test
+    void readsTheReportsOfAProcessThatDoesNotReadItsLargeInput() throws Exception {
+        createExecutor("echo edgebid:ready; sleep 600");
+
+        new Task(1, LONG_LEASE, "x".repeat(1 << 20)).waitUntilReady();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaseThatEndsDuringALongStopKillsTheTask(boolean workerRuns) throws Exception {
+        createExecutor(DAEMONIZING_SCRIPT);
+        Task task = new Task(1, LONG_LEASE);
+        task.waitUntilReady();
+        List<ProcessHandle> processes = listTaskProcesses();
+        long expiryNanos = loop.nanoTime() + fromMillis(1500);
+        loop.execute(task.execution::stop);
+        Thread.sleep(200);
+        assertThat(processes).hasSize(2).allMatch(ProcessHandle::isAlive);
+
+        loop.execute(workerRuns ? task.execution::kill : () -> task.execution.advance(loop.nanoTime(), expiryNanos));
+        Thread.sleep(Math.max(0, expiryNanos - loop.nanoTime()) / 1_000_000);
+
+        assertThat(processes).noneMatch(ProcessHandle::isAlive);
+        task.waitUntilEnded();
+    }
+
+    @Test
     void stopDuringTheLaunchIsNotLost() throws Exception {
         createExecutor("sleep 0.4; echo edgebid:checkpoint survived; sleep 600");
 
@@ -114,7 +151,7 @@ class ProcessExecutorTest {
         first.waitUntilReady();
         List<ProcessHandle> processes = listTaskProcesses();
 
-        loop.execute(first.execution::stop);
+        loop.execute(first.execution::kill);
         first.waitUntilEnded();
 
         assertThat(processes).hasSize(2).noneMatch(ProcessHandle::isAlive);
@@ -246,6 +283,10 @@ class ProcessExecutorTest {
         final Execution execution;
 
         Task(int slotCount, long leaseNanos) {
+            this(slotCount, leaseNanos, "41");
+        }
+
+        Task(int slotCount, long leaseNanos, String state) {
             Assignment assignment = Assignment.newBuilder()
                     .setSpec(TaskSpec.newBuilder()
                             .setId("task")
@@ -254,7 +295,7 @@ class ProcessExecutorTest {
                             .setParameters(PARAMETERS))
                     .setMachineSlotCount(3)
                     .setFencingToken(10_001)
-                    .setCheckpoint(Checkpoint.newBuilder().setState(ByteString.copyFromUtf8("41")))
+                    .setCheckpoint(Checkpoint.newBuilder().setState(ByteString.copyFromUtf8(state)))
                     .build();
             execution = callOnLoop(
                     () -> executor.start(assignment, loop.nanoTime(), loop.nanoTime() + leaseNanos, end::complete));

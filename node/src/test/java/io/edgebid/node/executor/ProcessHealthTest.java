@@ -206,7 +206,7 @@ class ProcessHealthTest {
 
     @Test
     void droppedCheckpointShowsInTheStatus() throws Exception {
-        String oversized = "printf 'edgebid:checkpoint %5000s\\n' x; ";
+        String oversized = "printf 'edgebid:checkpoint %1048577s\\n' x; ";
         addModel("oversized", "echo edgebid:checkpoint old; " + oversized + "sleep 600");
         addModel("recovering", oversized + WAIT_FOR_FILE + "echo edgebid:checkpoint new; sleep 600");
         addModel("slow", "trap '' TERM; echo edgebid:checkpoint old; " + READY + "sleep 600");
@@ -217,15 +217,15 @@ class ProcessHealthTest {
         Task slow = worker.startTask("slow");
         Task stateless = worker.startTask("stateless");
 
-        tooLarge.waitForStatus(status -> status.getCheckpointError().contains("4096 bytes"));
-        recovering.waitForStatus(status -> status.getCheckpointError().contains("4096 bytes"));
+        tooLarge.waitForStatus(status -> status.getCheckpointError().contains("1048576 bytes"));
+        recovering.waitForStatus(status -> status.getCheckpointError().contains("1048576 bytes"));
         slow.waitUntilReady();
         stateless.waitUntilReady();
         createContinueFile();
         List.of(tooLarge, slow, stateless).forEach(Task::stop);
 
         recovering.waitForStatus(status -> status.getCheckpointError().isEmpty());
-        assertThat(tooLarge.waitUntilEnded().getCheckpointError()).contains("4096 bytes");
+        assertThat(tooLarge.waitUntilEnded().getCheckpointError()).contains("1048576 bytes");
         assertThat(slow.waitUntilEnded().getCheckpointError()).contains("stop_timeout_ms");
         assertThat(stateless.waitUntilEnded().getCheckpointError()).isEmpty();
     }
@@ -262,7 +262,8 @@ class ProcessHealthTest {
     }
 
     private void startWorker() throws IOException {
-        worker = new ProcessWorker(directory, Map.of("models", models, "working_directory", "."));
+        worker = new ProcessWorker(
+                directory, Map.of("models", models, "working_directory", ".", "stop_timeout_ms", 500));
     }
 
     private List<Task> startTasks(String... modelNames) {

@@ -1,8 +1,10 @@
 package io.edgebid.node.executor;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.StringReader;
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,17 +15,29 @@ class TaskOutputTest {
 
     @Test
     void keepsTheLastCheckpointThatIsWholeAndWithinTheLimit() {
-        String largest = "é".repeat(TaskOutput.MAX_CHECKPOINT_BYTES / 2);
+        String largest = "é".repeat(Checkpoints.MAX_STATE_BYTES / 2);
         readReports("edgebid:checkpoint " + largest + "\nedgebid:checkpoint x" + largest + "\nedgebid:checkpoint torn");
 
         assertThat(output.getState().toStringUtf8()).isEqualTo(largest);
-        assertThat(log.getFirst()).contains("1 to 4096 bytes");
+        assertThat(log.getFirst()).contains("1 to 1048576 bytes");
         assertThat(output.getCheckpointError()).contains("no line terminator");
     }
 
     @Test
+    void dropsACheckpointThatIsNotUtf8() {
+        output.readLines(
+                ByteString.copyFrom("edgebid:checkpoint old\nedgebid:checkpoint é\n", ISO_8859_1)
+                        .newInput(),
+                true);
+
+        assertThat(output.getState().toStringUtf8()).isEqualTo("old");
+        assertThat(output.getCheckpointError()).contains("not valid UTF-8");
+    }
+
+    @Test
     void takesTheEndpointOfTheFirstValidReadyReport() {
-        output.readLines(new StringReader("edgebid:ready standard-error\n"), false);
+        output.readLines(
+                ByteString.copyFromUtf8("edgebid:ready standard-error\n").newInput(), false);
         readReports("edgebid:ready two words\n");
         assertThat(output.isReady()).isFalse();
 
@@ -40,6 +54,6 @@ class TaskOutputTest {
     }
 
     private void readReports(String text) {
-        output.readLines(new StringReader(text), true);
+        output.readLines(ByteString.copyFromUtf8(text).newInput(), true);
     }
 }

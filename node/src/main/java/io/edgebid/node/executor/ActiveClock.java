@@ -1,0 +1,21 @@
+package io.edgebid.node.executor;
+
+import io.edgebid.core.worker.Worker;
+
+/**
+ * The clock of a process's timeouts. It stands still while the node is paused, since the node then reads no report and
+ * no response. The worker reads it at each step, so a longer gap between two readings was a pause.
+ */
+final class ActiveClock {
+    private long readingNanos = System.nanoTime();
+    private long activeNanos;
+
+    synchronized long readNanos() {
+        long previousNanos = readingNanos;
+        readingNanos = System.nanoTime();
+        if (readingNanos - previousNanos <= 2 * Worker.STEP_INTERVAL) {
+            activeNanos += readingNanos - previousNanos;
+        }
+        return activeNanos;
+    }
+}

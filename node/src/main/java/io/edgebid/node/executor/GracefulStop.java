@@ -1,0 +1,129 @@
+package io.edgebid.node.executor;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Sends each process of a task one SIGTERM, and waits for them all. The command gets it first, and a descendant once its
+ * parent has exited, because a parent may forward the signal or need a helper for its checkpoint. After half of the
+ * timeout, all remaining processes get it (journal/process-stop.md).
+ */
+final class GracefulStop {
+    private static final MethodHandle KILL = KillTimer.linkFunction("kill", JAVA_INT, JAVA_INT);
+    private static final int SIGTERM = 15;
+    private static final int SIGCONT = 18;
+    private static final int SIGSTOP = 19;
+    private static final long MIN_POLL_INTERVAL = MILLISECONDS.toNanos(2);
+    private static final long MAX_POLL_INTERVAL = MILLISECONDS.toNanos(50);
+    /** The last 16 bits of the mask of signals that have a handler. */
+    private static final Pattern HANDLED_SIGNALS = Pattern.compile("\nSigCgt:\\s*\\w*(\\w{4})\n");
+
+    private final ProcessHandle init;
+    private final CompletableFuture<?> end;
+    private final ActiveClock clock;
+    private final Set<ProcessHandle> signaled = new HashSet<>();
+
+    /**
+     * @param init the first process of the task's PID namespace
+     * @param end completes when the task has exited or must be killed
+     */
+    GracefulStop(ProcessHandle init, CompletableFuture<?> end, ActiveClock clock) {
+        this.init = init;
+        this.end = end;
+        this.clock = clock;
+    }
+
+    /** Returns false if a process still runs after {@code timeoutMs}. The caller then kills whatever remains. */
+    boolean stopWithin(int timeoutMs) {
+        // It would exit with the command, and the kernel would then kill the descendants.
+        sendSignal(init, SIGSTOP);
+        long startNanos = clock.readNanos();
+        long timeoutNanos = MILLISECONDS.toNanos(timeoutMs);
+        boolean signaledAll = false;
+        while (!end.isDone()) {
+            long elapsedNanos = clock.readNanos() - startNanos;
+            List<ProcessHandle> children = ChildProcesses.listChildren(init);
+            List<ProcessHandle> running =
+                    children.stream().filter(GracefulStop::isRunning).toList();
+            // One that exited after the first listing may have left orphans.
+            if (running.isEmpty() && children.equals(ChildProcesses.listChildren(init))) {
+                if (!children.isEmpty()) {
+                    // It passes on the command's exit status.
+                    sendSignal(init, SIGCONT);
+                    waitForEnd(MAX_POLL_INTERVAL);
+                }
+                return true;
+            }
+            if (elapsedNanos >= timeoutNanos) {
+                return false;
+            }
+            running.stream()
+                    .filter(child -> !signaled.contains(child) && !isFilter(child))
+                    .forEach(this::terminate);
+            if (!signaledAll && elapsedNanos >= timeoutNanos / 2) {
+                signaledAll = true;
+                init.descendants().forEach(this::terminate);
+            }
+            waitForEnd(Math.clamp(elapsedNanos / 10, MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+        }
+        return true;
+    }
+
+    private void terminate(ProcessHandle process) {
+        if (signaled.add(process)) {
+            sendSignal(process, SIGTERM);
+            // A stopped process could not handle it.
+            sendSignal(process, SIGCONT);
+        }
+    }
+
+    /** A later stage of a pipeline, such as tee, must still pass on the checkpoint. It ends with its input. */
+    private boolean isFilter(ProcessHandle process) {
+        try {
+            Path input = Files.readSymbolicLink(getPath(process, "fd/0"));
+            Matcher handled = HANDLED_SIGNALS.matcher(ChildProcesses.readFile(getPath(process, "status")));
+            return input.toString().startsWith("pipe:")
+                    && !input.equals(Files.readSymbolicLink(getPath(init, "fd/0")))
+                    && handled.find()
+                    && (Integer.parseInt(handled.group(1), 16) & (1 << (SIGTERM - 1))) == 0;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void waitForEnd(long timeoutNanos) {
+        end.copy().completeOnTimeout(null, timeoutNanos, NANOSECONDS).join();
+    }
+
+    private static boolean isRunning(ProcessHandle process) {
+        String status = ChildProcesses.readFile(getPath(process, "status"));
+        return !status.isEmpty() && !(status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    }
+
+    private static Path getPath(ProcessHandle process, String name) {
+        return Path.of("/proc/" + process.pid(), name);
+    }
+
+    private static void sendSignal(ProcessHandle process, int signal) {
+        try {
+            // Also compares the start time, in case that the pid was reused.
+            if (process.isAlive()) {
+                int _ = (int) KILL.invokeExact((int) process.pid(), signal);
+            }
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot send signal " + signal + " to process " + process.pid(), e);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.edgebid.node.executor;
+
+import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
+
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.node.executor.ProcessWorker.Task;
+import io.edgebid.testing.Prerequisites;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class ProcessStopTest {
+    /** Takes its argument in seconds to report its last checkpoint, and reports another if it gets SIGTERM twice. */
+    private static final String TASK_SCRIPT = """
+            trap 'trap "echo edgebid:checkpoint repeated; exit" TERM; sleep $1 && echo edgebid:checkpoint final; exit' TERM
+            echo edgebid:checkpoint periodic
+            echo edgebid:ready
+            sleep 600 & wait
+            """;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void checkPrerequisites() {
+        Prerequisites.requireUserNamespaces();
+    }
+
+    @Test
+    void defaultStopTimeoutOutlastsACheckpointOfThreeSeconds() throws Exception {
+        assertFinalCheckpoints(Map.of(), Map.of("direct", "exec sh task.sh 3", "wrapped", "sh task.sh 3; exit $?"));
+    }
+
+    @Test
+    void descendantGetsSigtermOnceAndTimeForItsCheckpoint() throws Exception {
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 4000),
+                Map.of(
+                        "nested", "sh -c 'sh task.sh 0.2; exit $?'; exit $?",
+                        "loop", "while true; do sh task.sh 0.2; done",
+                        "pipeline", "sh task.sh 0.2 2>&1 | cat | cat",
+                        "daemon", "(setsid sh task.sh 0.2 &); exec sleep 600",
+                        "forwarding", "trap 'kill $child; wait' TERM; sh task.sh 0.2 & child=$!; wait",
+                        "not-forwarding", "trap : TERM; sh task.sh 0.2; exit $?",
+                        "group-signal", "trap 'trap : TERM; kill 0; wait; wait' TERM; sh task.sh 0.2 & wait"));
+    }
+
+    @Test
+    void helperLivesWhileItsParentCheckpoints() throws Exception {
+        String script =
+                "sleep 600 & helper=$!; trap 'sleep 0.3; kill $helper && echo edgebid:checkpoint final; exit' TERM;"
+                        + " echo edgebid:ready; wait";
+
+        assertFinalCheckpoints(Map.of("stop_timeout_ms", 60_000), Map.of("helper", script));
+    }
+
+    private void assertFinalCheckpoints(Map<String, ?> settings, Map<String, String> scripts) throws Exception {
+        try (ProcessWorker worker = startWorker(settings, scripts)) {
+            Map<String, Task> tasks = new HashMap<>();
+            scripts.keySet().forEach(name -> tasks.put(name, worker.startTask(name)));
+            for (Task task : tasks.values()) {
+                task.waitUntilReady();
+                task.stop();
+            }
+            SoftAssertions assertions = new SoftAssertions();
+            for (Map.Entry<String, Task> entry : tasks.entrySet()) {
+                ExecutionStatus status = entry.getValue().waitUntilEnded();
+                assertions
+                        .assertThat(status.getCheckpoint().getState().toStringUtf8() + status.getCheckpointError())
+                        .as(entry.getKey())
+                        .isEqualTo("final");
+            }
+            assertions.assertAll();
+        }
+    }
+
+    private ProcessWorker startWorker(Map<String, ?> settings, Map<String, String> scripts) throws IOException {
+        Files.writeString(directory.resolve("task.sh"), TASK_SCRIPT);
+        Map<String, Object> models = new HashMap<>();
+        scripts.forEach((name, script) -> models.put(name, Map.of("command", createShellCommand(script))));
+        Map<String, Object> config = new HashMap<>(settings);
+        config.putAll(Map.of("models", models, "working_directory", "."));
+        return new ProcessWorker(directory, config);
+    }
+}
