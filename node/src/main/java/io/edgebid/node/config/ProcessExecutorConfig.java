@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * The commands that run tasks, as the operator wrote them.
  *
  * @param models by model name; {@link #ANY_MODEL} matches every other
- * @param sharedPaths files and directories of the node's user that tasks may read and write
+ * @param privateDirectory where a task starts without {@code workingDirectory}; it has only the files that its model names
+ * @param sharedPaths files and directories that tasks may read and write
  * @param host what {@code {host}} stands for; by default the host of the node's peer address
  * @param stopTimeoutMs the time between SIGTERM and SIGKILL
  */
 public record ProcessExecutorConfig(
         Map<String, Model> models,
         @Nullable String workingDirectory,
+        @Nullable String privateDirectory,
         @Nullable List<String> sharedPaths,
         @Nullable String host,
         @Nullable Integer firstPort,
@@ -47,6 +49,9 @@ public record ProcessExecutorConfig(
         ApiLimits.checkRange("last_port", requireNonNullElse(lastPort, DEFAULT_LAST_PORT), first, MAX_PORT);
         ApiLimits.checkRange("stop_timeout_ms", requireNonNullElse(stopTimeoutMs, 0), 0, MAX_STOP_TIMEOUT_MS);
         checkEndpointText("host", host);
+        if (workingDirectory != null && privateDirectory != null) {
+            throw new IllegalArgumentException("working_directory and private_directory cannot both be set");
+        }
     }
 
     public int getStopTimeoutMs() {
@@ -61,7 +66,7 @@ public record ProcessExecutorConfig(
         models.forEach((name, model) -> model.checkPlaceholders("process_executor.models." + name));
     }
 
-    /** Returns this configuration with its paths, and a default working directory, relative to {@code directory}. */
+    /** Returns this configuration with its paths, and a default {@code privateDirectory}, relative to {@code directory}. */
     public ProcessExecutorConfig resolveWorkingDirectory(Path directory) {
         checkPlaceholders();
         UnaryOperator<String> resolve =
@@ -70,7 +75,8 @@ public record ProcessExecutorConfig(
         resolvedModels.replaceAll((_, model) -> model.resolveSecretDirectory(resolve));
         return new ProcessExecutorConfig(
                 resolvedModels,
-                resolve.apply(requireNonNullElse(workingDirectory, "")),
+                workingDirectory == null ? null : resolve.apply(workingDirectory),
+                workingDirectory != null ? null : resolve.apply(requireNonNullElse(privateDirectory, "")),
                 sharedPaths == null ? null : sharedPaths.stream().map(resolve).toList(),
                 host,
                 firstPort,

@@ -1,167 +1,172 @@
 package io.edgebid.node.executor;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.edgebid.api.json.InvalidInputException;
-import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Derives, from the paths in a model's command and environment, the directories that its processes need. */
-record ModelPaths(Model model, Path workingDirectory) {
+/** The existing paths that a command and its environment name, and the installations of their programs. */
+final class ModelPaths {
     private static final Set<String> PROGRAM_DIRECTORY_NAMES = Set.of("bin", "sbin", "shims");
-    private static final String WORD_SEPARATORS = "[\\s=:,;'\"<>()]+";
-    private static final int MAX_SCRIPT_BYTES = 16 * 1024;
-    /** Naming a file there is no reason to share the directory. */
-    private static final Set<String> SYSTEM_DIRECTORIES =
-            Set.of("/", "/boot", "/etc", "/home", "/opt", "/run", "/usr", "/var", "/var/lib");
+    private static final String WORD_SEPARATORS = "[\\s=:,;&|'\"<>()]+";
+    private static final Pattern SHEBANG = Pattern.compile("\\A#!\\s*(/[!-~]+)");
+    private static final Pattern BASE_INTERPRETER_DIRECTORY = Pattern.compile("(?m)^home *= *(/[ -~]+)");
+    private static final int MAX_HEADER_BYTES = 1024;
+    private static final Path USER_HOME = Path.of(System.getProperty("user.home"));
 
-    /** Lists the installations, such as virtual environments, of the programs that the command or {@code PATH} leads to. */
-    List<Path> listProgramPaths() throws IOException {
-        String name = model.command().getFirst();
-        // A node that bid on a model whose program is missing would attract tasks that can only fail.
-        if (findProgram(name).isEmpty()) {
-            throw new InvalidInputException("process_executor: a command's program is not an executable file: " + name);
+    private final @Nullable Path baseDirectory;
+    private final Collection<Path> untrustedDirectories;
+    private final List<Path> searchPath;
+    private final Set<ResolvedPath> paths = new LinkedHashSet<>();
+    private final List<Path> namedPaths = new ArrayList<>();
+
+    /**
+     * @param baseDirectory where relative paths start; null ignores them
+     * @param untrustedDirectories nothing in them is followed or read, since a task may have written it
+     */
+    ModelPaths(
+            List<String> command,
+            Map<String, String> environment,
+            @Nullable Path baseDirectory,
+            Collection<Path> untrustedDirectories)
+            throws IOException {
+        this.baseDirectory = baseDirectory;
+        this.untrustedDirectories = untrustedDirectories;
+        this.searchPath = Stream.of(environment.getOrDefault("PATH", "").split(":", -1))
+                .filter(entry -> entry.contains("/"))
+                .flatMap(entry -> toPath(entry).stream())
+                .toList();
+        for (Path directory : searchPath) {
+            addInstallation(directory);
         }
-        List<Path> files = new ArrayList<>();
-        for (Path file : listNamedFiles(model.command().stream())) {
-            files.addAll(listLinkChain(file));
-            for (Path program : listNamedFiles(readScript(file).lines())) {
-                if (isProgramDirectory(program.resolveSibling(""))) {
-                    files.addAll(listLinkChain(program));
-                }
+        // The packages of "pip install --user".
+        addPath(USER_HOME.resolve(".local/lib"));
+        List<String> words = command.stream().flatMap(this::splitWords).toList();
+        for (String word : words) {
+            for (Path program : findProgram(word).stream().toList()) {
+                addPath(program);
             }
         }
-        return Stream.of(
-                        files.stream().map(file -> file.resolveSibling("")),
-                        splitSearchPath(getSearchPath()),
-                        // The packages of "pip install --user".
-                        Stream.of(PrivatePaths.getHome().resolve(".local/lib")))
-                .flatMap(paths -> paths)
-                .map(ModelPaths::widenToInstallation)
-                .filter(path -> Files.exists(path) && !isGeneralDirectory(path))
-                .distinct()
-                .toList();
+        Stream<String> values = environment.keySet().stream()
+                .filter(name -> !name.equals("PATH") && !name.equals("HOME"))
+                .map(environment::get);
+        for (String word :
+                Stream.concat(words.stream(), values.flatMap(this::splitWords)).toList()) {
+            for (Path path : findNamedPath(word).stream().toList()) {
+                addPath(path).ifPresent(namedPaths::add);
+            }
+        }
     }
 
-    /** Lists each existing path that an argument or a variable names, and the directory that has or will have it. */
-    List<Path> listDataPaths() throws IOException {
-        Stream<String> variables = model.getEnvironment().entrySet().stream()
-                .filter(variable -> !variable.getKey().equals("PATH"))
-                .map(variable -> variable.getValue());
-        List<Path> paths = new ArrayList<>();
-        for (Path path : listNamedPaths(Stream.concat(model.command().stream(), variables))) {
-            Path existing = path;
-            while (!Files.exists(existing)) {
-                existing = existing.resolveSibling("");
-            }
-            for (Path link : listLinkChain(existing)) {
-                Path directory = Files.isDirectory(link) ? link : link.resolveSibling("");
-                for (Path candidate : isProgramDirectory(directory) ? List.<Path>of() : List.of(directory, link)) {
-                    if (!isSystemDirectory(candidate) && !isSystemDirectory(candidate.toRealPath())) {
-                        paths.add(candidate);
-                    }
-                }
-            }
-        }
+    Set<ResolvedPath> getPaths() {
         return paths;
     }
 
-    private List<Path> listNamedPaths(Stream<String> texts) {
-        return texts.flatMap(this::splitWords)
-                // The second kind is the rest of a URL.
-                .filter(word -> word.contains("/") && !word.startsWith("//"))
-                .map(word -> workingDirectory.resolve(word).normalize())
-                .toList();
+    /** Returns whether the command or the environment names {@code realPath} itself. */
+    boolean isNamed(Path realPath) {
+        return namedPaths.contains(realPath);
     }
 
-    private List<Path> listNamedFiles(Stream<String> texts) {
-        return texts.flatMap(text -> Stream.concat(Stream.of(text), Stream.of(text.split(WORD_SEPARATORS, -1))))
-                .distinct()
-                .flatMap(word -> Stream.concat(
-                        findProgram(word).stream(),
-                        Stream.of(workingDirectory.resolve(word).normalize())))
-                .filter(Files::isRegularFile)
-                .distinct()
-                .toList();
+    Optional<Path> findProgram(String name) {
+        return (name.contains("/")
+                        ? toPath(name).stream()
+                        : searchPath.stream().map(directory -> directory.resolve(name)))
+                .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
+                .findFirst();
     }
 
     /** Splits a text such as {@code --model=/data/x} or a shell script, but not a path that has such characters. */
     private Stream<String> splitWords(String text) {
         String value = text.replaceFirst("^[\\w-]+=", "");
-        return Files.isDirectory(workingDirectory.resolve(value).resolveSibling(""))
-                ? Stream.of(value)
-                : Stream.of(value.split(WORD_SEPARATORS, -1));
+        return findNamedPath(value).isPresent() ? Stream.of(value) : Stream.of(value.split(WORD_SEPARATORS, -1));
     }
 
-    private String getSearchPath() {
-        return model.getEnvironment().getOrDefault("PATH", System.getenv().getOrDefault("PATH", ""));
+    /** A plain word names only a file, and {@code //host/path} is the rest of a URL. */
+    private Optional<Path> findNamedPath(String word) {
+        boolean hasPathSyntax = word.contains("/") || word.equals(".");
+        return toPath(word)
+                .filter(path ->
+                        !word.matches("//[^/].*") && (hasPathSyntax ? Files.exists(path) : Files.isRegularFile(path)));
     }
 
-    private Optional<Path> findProgram(String name) {
-        return (name.contains("/") ? Stream.of(workingDirectory) : splitSearchPath(getSearchPath()))
-                .map(directory -> directory.resolve(name).normalize())
-                .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
-                .findFirst();
+    private Optional<Path> toPath(String word) {
+        return word.startsWith("/")
+                ? Optional.of(Path.of(word))
+                : Optional.ofNullable(baseDirectory).map(base -> base.resolve(word));
     }
 
-    private Stream<Path> splitSearchPath(String searchPath) {
-        return Stream.of(searchPath.split(":", -1))
-                .map(directory -> workingDirectory.resolve(directory).normalize());
+    /** Also adds what is needed to run {@code path}. Returns its real path if it was added, now or earlier. */
+    private Optional<Path> addPath(Path path) throws IOException {
+        Optional<ResolvedPath> resolved =
+                ResolvedPath.resolve(path, untrustedDirectories).filter(result -> Files.exists(result.realPath()));
+        if (resolved.isPresent() && paths.add(resolved.get())) {
+            Path realPath = resolved.get().realPath();
+            if (Files.isDirectory(realPath)) {
+                for (Path directory : readPaths(realPath.resolve("pyvenv.cfg"), BASE_INTERPRETER_DIRECTORY)) {
+                    addInstallation(directory);
+                    addPath(realPath.resolve("bin/python"));
+                }
+            } else {
+                for (Path interpreter : readPaths(realPath, SHEBANG)) {
+                    addPath(interpreter);
+                }
+                for (Path file : Stream.concat(Stream.of(realPath), resolved.get().targetsByLink().keySet().stream())
+                        .toList()) {
+                    if (isProgramDirectory(file.resolveSibling(""))
+                            && Files.isExecutable(file)
+                            && Files.isRegularFile(file)) {
+                        addInstallation(file.resolveSibling(""));
+                    }
+                }
+            }
+        }
+        return resolved.map(ResolvedPath::realPath);
     }
 
-    /** Returns the beginning of a script, in ASCII, or an empty text for any other file. */
-    private static String readScript(Path file) {
+    /** Adds a directory of programs, and the prefix that has their libraries unless it also holds unrelated files. */
+    private void addInstallation(Path directory) throws IOException {
+        Path prefix = directory.resolveSibling("");
+        if (addPath(directory).isPresent() && isProgramDirectory(directory)) {
+            boolean general = prefix.getNameCount() <= 1
+                    || prefix.resolveSibling("").endsWith("home")
+                    || prefix.equals(USER_HOME)
+                    || prefix.endsWith(".local");
+            for (String name : List.of("lib", "libexec")) {
+                if (addPath(prefix.resolve(name)).isPresent() && !general) {
+                    addPath(prefix);
+                }
+            }
+        }
+    }
+
+    /** Returns the first path that {@code pattern} captures in the beginning of {@code file}, if any. */
+    private List<Path> readPaths(Path file, Pattern pattern) {
+        if (ResolvedPath.isWithin(file, untrustedDirectories) || !Files.isRegularFile(file)) {
+            return List.of();
+        }
         try (InputStream input = Files.newInputStream(file)) {
-            String text = new String(input.readNBytes(MAX_SCRIPT_BYTES), ISO_8859_1);
-            return text.startsWith("#!") || file.toString().endsWith(".sh")
-                    ? text.replaceAll("^#!|[^\\p{Print}\\n]", " ")
-                    : "";
+            Matcher match = pattern.matcher(new String(input.readNBytes(MAX_HEADER_BYTES), UTF_8));
+            return match.find() ? List.of(Path.of(match.group(1))) : List.of();
         } catch (IOException _) {
             // A binary need not be readable.
-            return "";
+            return List.of();
         }
-    }
-
-    /** Lists {@code file} and each path that its symbolic links lead through. */
-    private static List<Path> listLinkChain(Path file) throws IOException {
-        List<Path> chain = new ArrayList<>(List.of(file));
-        while (Files.isSymbolicLink(chain.getLast())) {
-            Path link = chain.getLast();
-            chain.add(link.resolveSibling("")
-                    .toRealPath()
-                    .resolve(Files.readSymbolicLink(link))
-                    .normalize());
-        }
-        return chain;
     }
 
     private static boolean isProgramDirectory(Path directory) {
         return PROGRAM_DIRECTORY_NAMES.contains(String.valueOf(directory.getFileName()));
-    }
-
-    private static Path widenToInstallation(Path directory) {
-        Path parent = directory.resolveSibling("");
-        // The rest of ~/.local holds the user's data.
-        return isProgramDirectory(directory) && !isGeneralDirectory(parent) && !parent.endsWith(".local")
-                ? parent
-                : directory;
-    }
-
-    private static boolean isGeneralDirectory(Path path) {
-        return isSystemDirectory(path) || path.equals(PrivatePaths.getHome()) || TaskFileSystem.isTemporary(path);
-    }
-
-    private static boolean isSystemDirectory(Path path) {
-        return SYSTEM_DIRECTORIES.contains(path.toString())
-                || (!path.startsWith("/dev/shm")
-                        && Stream.of("/dev", "/proc", "/sys").anyMatch(path::startsWith));
     }
 }

@@ -7,19 +7,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Builds the commands that confine processes. When a PID namespace's first process dies, the kernel kills the rest. */
 final class Namespaces {
     private static final String SYSTEM_PATH = "/usr/bin:/bin:/usr/sbin:/sbin";
-    /**
-     * The script of a task's first process, which runs its arguments in a child and reaps orphans. As the first process
-     * the command would ignore unhandled signals, and its descendants would live until it had released its memory and
-     * devices. The OOM killer picks the child before any process that has no adjustment.
-     */
-    private static final String INIT_SCRIPT =
-            "(echo 1000 >/proc/self/oom_score_adj; %sunset PWD OLDPWD SHLVL; exec \"$@\"); exit";
 
     private Namespaces() {}
 
@@ -27,7 +22,9 @@ final class Namespaces {
     static Process startNodeNamespace() throws IOException {
         // Ignoring SIGCHLD makes the kernel reap the orphans that the first process inherits.
         return startProcess(joinWords(
-                createUnshareCommand(TaskUser.isSeparate() ? List.of() : List.of("--user", "--map-root-user")),
+                List.of(findProgram("setpriv"), "--pdeathsig", "KILL", findProgram("unshare")),
+                List.of("--pid", "--fork", "--kill-child", "--mount-proc", "--propagation", "slave"),
+                TaskUser.isSeparate() ? List.of() : List.of("--user", "--map-root-user"),
                 List.of("--", findProgram("env"), "--ignore-signal=CHLD", findProgram("cat"))));
     }
 
@@ -43,61 +40,43 @@ final class Namespaces {
     }
 
     /**
-     * Runs {@code command} in a nested namespace. It cannot undo the node's mounts: either it loses the right to, or the
-     * kernel locks them because a nested user namespace inherits them. It has its own session, so that a signal to its
-     * process group does not reach its wrappers.
+     * Returns a builder that runs {@code command} in a sandbox, inside the namespace that the process {@code creatorPid}
+     * created. The command has its own session, so that a signal to its process group does not reach its wrappers.
      */
-    static List<String> wrapInTaskNamespace(Path workingDirectory, List<String> command) throws IOException {
-        List<String> wrapper = List.of("--wd", workingDirectory.toString(), "--", findProgram("sh"), "-c");
-        if (!TaskUser.isSeparate()) {
-            return joinWords(
-                    createUnshareCommand(TaskUser.listMappingOptions()),
-                    wrapper,
-                    List.of(INIT_SCRIPT.formatted(""), "edgebid", findProgram("setsid")),
-                    command);
-        }
+    static ProcessBuilder createTaskBuilder(
+            long creatorPid, List<String> mountOptions, List<String> command, Map<String, String> environment)
+            throws IOException {
+        // Under other names, variables such as LD_PRELOAD do not act on the wrappers. Arguments would show in ps.
+        Map<String, String> aliases = new HashMap<>();
+        StringBuilder assignments = new StringBuilder("-i");
+        environment.forEach((name, value) -> {
+            aliases.put("EDGEBID_" + name, value);
+            assignments.append(" %1$s=${EDGEBID_%1$s}".formatted(name));
+        });
+        boolean separate = TaskUser.isSeparate();
+        String namespaces = "/proc/" + creatorPid + "/ns/";
         // Root owns the pipes, and many programs open them again by these names.
-        String sharePipes = findProgram("chmod") + " a+rw /dev/stdin /dev/stdout /dev/stderr; ";
-        return joinWords(
-                createUnshareCommand(List.of()),
-                wrapper,
-                List.of(INIT_SCRIPT.formatted(sharePipes), "edgebid", findProgram("setsid"), findProgram("setpriv")),
-                TaskUser.listSetprivOptions(),
-                command);
-    }
-
-    /** Runs {@code command} in a child process, inside the namespace that the process {@code creatorPid} created. */
-    static List<String> wrapInNamespaceOf(long creatorPid, List<String> command) throws IOException {
-        String directory = "/proc/" + creatorPid + "/ns/";
-        return joinWords(
+        String sharePipes = separate ? findProgram("chmod") + " a+rw /dev/stdin /dev/stdout /dev/stderr; " : "";
+        // As the first process, the command would ignore unhandled signals, and its descendants would live until it had
+        // released its memory and devices. The OOM killer picks it before any process that has no adjustment.
+        String initScript = "(echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
+        ProcessBuilder builder = createDetachedBuilder(joinWords(
                 List.of(findProgram("nsenter")),
-                TaskUser.isSeparate() ? List.of() : List.of("--preserve-credentials", "--user=" + directory + "user"),
-                List.of("--mount=" + directory + "mnt", "--pid=" + directory + "pid_for_children", "--"),
-                command);
-    }
-
-    /** Runs {@code command} to its end, with the right to mount. Its errors go to the node's log. */
-    static void runInNamespaceOf(long creatorPid, List<String> command) throws IOException {
-        int status = createJvmBuilder(wrapInNamespaceOf(creatorPid, command))
-                .start()
-                .onExit()
-                .join()
-                .exitValue();
-        if (status != 0) {
-            throw new IOException(command.getFirst() + " exited with status " + status);
-        }
-    }
-
-    /** As {@link MountKind#HIDDEN}. {@link MountsMain} cannot run twice, since its mounts may hide its own classes. */
-    static List<String> createHideCommand(Path path, boolean directory) throws IOException {
-        return joinWords(
-                List.of(findProgram("mount"), "--no-mtab"),
-                directory ? List.of("-t", "tmpfs", "-o", "ro,mode=755", "edgebid") : List.of("--bind", "/dev/null"),
-                List.of(path.toString()));
+                separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),
+                List.of("--mount=" + namespaces + "mnt", "--pid=" + namespaces + "pid_for_children", "--"),
+                List.of(findProgram("bwrap"), "--die-with-parent", "--unshare-pid", "--as-pid-1", "--unshare-ipc"),
+                separate ? List.of() : TaskUser.listMappingOptions(),
+                mountOptions,
+                List.of(findProgram("sh"), "-c", initScript, "edgebid", findProgram("setsid")),
+                separate ? joinWords(List.of(findProgram("setpriv")), TaskUser.listSetprivOptions()) : List.of(),
+                List.of(findProgram("env"), "-S", assignments.toString()),
+                command));
+        builder.environment().putAll(aliases);
+        return builder;
     }
 
     /** Returns a builder for a process that gets neither the node's environment nor the signals from its terminal. */
-    static ProcessBuilder createDetachedBuilder(List<String> command) throws IOException {
+    private static ProcessBuilder createDetachedBuilder(List<String> command) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(joinWords(List.of(findProgram("setsid")), command));
         builder.environment().keySet().removeIf(name -> !name.equals("PATH"));
         return builder;
@@ -105,7 +84,7 @@ final class Namespaces {
 
     /** Returns a command for a small JVM that leaves its standard output to {@code mainClass}. */
     static List<String> createJavaCommand(Class<?> mainClass, List<String> arguments) {
-        // Entering a mount namespace changes the working directory.
+        // A task starts in another directory.
         String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(joining(File.pathSeparator));
@@ -132,15 +111,6 @@ final class Namespaces {
         return builder;
     }
 
-    /** Forks into new mount and PID namespaces that die with the calling thread. */
-    private static List<String> createUnshareCommand(List<String> userOptions) throws IOException {
-        return joinWords(
-                List.of(findProgram("setpriv"), "--pdeathsig", "KILL", findProgram("unshare")),
-                List.of("--pid", "--fork", "--kill-child", "--mount-proc", "--propagation", "slave"),
-                userOptions);
-    }
-
-    /** Returns an absolute path, because a task's wrappers have its model's {@code PATH}. */
     private static String findProgram(String name) throws IOException {
         String searchPath = SYSTEM_PATH + ":" + System.getenv().getOrDefault("PATH", "");
         return Stream.of(searchPath.split(":", -1))

@@ -1,138 +1,92 @@
 package io.edgebid.node.executor;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
-/** Finds the files and directories that tasks must not see. */
-final class PrivatePaths {
-    /** Reaches /var/lib/edgebid/NODE and /run/user/UID without reading every data set on the host. */
-    private static final int FULL_SEARCH_DEPTH = 4;
-    /** A search goes deeper while it has found fewer directories. */
-    private static final int MAX_DEEP_SEARCH_DIRECTORY_COUNT = 1000;
+/** Tracks the directories that no task may see, also after they are renamed or replaced. */
+final class PrivatePaths implements AutoCloseable {
+    private final List<Path> configuredPaths;
+    /** A path stays here while it is missing, since its replacement may appear at any time. */
+    private final Set<Path> realPaths = new HashSet<>();
+    /** A descriptor follows its directory through renames. */
+    private final Map<Object, Integer> descriptorsByFileKey = new HashMap<>();
 
-    private static final List<String> SYSTEM_DIRECTORIES = List.of("/proc", "/sys", "/dev", "/usr");
-    /** The files that identify the generated directory of a cluster, a machine and a client. */
-    private static final List<List<String>> MARKER_FILES = List.of(
-            List.of("cluster.lock"),
-            List.of("private-key.pem", "authority.pem"),
-            List.of("client.json", "authority.pem"));
+    private final Map<Path, Optional<Object>> fileKeysByMountPoint = new HashMap<>();
 
-    private static final String CITY_MARKER_FILE = "city.lock";
-    private static final String CITY_SECRETS_FILE = "secrets.json";
-    /** Models and packages are there. The other dot files of a home hold settings and credentials. */
-    private static final Set<String> HOME_DATA_DIRECTORIES = Set.of(".cache", ".local");
-
-    private PrivatePaths() {}
-
-    static Path getHome() {
-        return Path.of(System.getProperty("user.home"));
+    /** A file stands for its whole directory, since a mount over a file is lost when the file is replaced. */
+    PrivatePaths(List<Path> configuredPaths) {
+        this.configuredPaths = configuredPaths;
     }
 
-    /** Lists the outermost directories that the node's user owns or can write to, and other copies of secrets. */
-    static List<Path> listUserPaths() throws IOException {
-        int uid = TaskUser.getNodeUid();
-        // Hiding everything would leave nothing to run.
-        boolean ownsSystem = TaskUser.readOwner(Path.of("/")) == uid;
-        Predicate<Path> isPrivate =
-                directory -> (!ownsSystem && isUserDirectory(directory, uid)) || isGenerated(directory);
-        List<Path> paths = searchBelow(Path.of("/"), isPrivate);
-        Path sharedMemory = Path.of("/dev/shm");
-        if (isPrivate.test(sharedMemory)) {
-            paths.add(sharedMemory);
-        }
-        return paths;
-    }
-
-    /** Lists the secrets that edgebid has generated below {@code directory}. */
-    static List<Path> listSecretPaths(Path directory) {
-        return directory.startsWith("/usr") ? List.of() : searchBelow(directory, PrivatePaths::isGenerated);
-    }
-
-    static List<Path> listDotFiles(Path home) {
-        return listEntries(home, entry -> {
-            String name = String.valueOf(entry.getFileName());
-            return name.startsWith(".") && !HOME_DATA_DIRECTORIES.contains(name) && !Files.isSymbolicLink(entry);
-        });
-    }
-
-    /** A city's directory does not count, since it may also hold the operator's own files. */
-    static boolean isWithinSecrets(Path path) {
-        return path.endsWith(CITY_SECRETS_FILE)
-                || Stream.iterate(path, Objects::nonNull, Path::getParent).anyMatch(PrivatePaths::hasMarkerFiles);
-    }
-
-    private static boolean isGenerated(Path directory) {
-        return Files.exists(directory.resolve(CITY_MARKER_FILE)) || hasMarkerFiles(directory);
-    }
-
-    private static boolean hasMarkerFiles(Path directory) {
-        return MARKER_FILES.stream()
-                .anyMatch(names -> names.stream().allMatch(name -> Files.exists(directory.resolve(name))));
-    }
-
-    private static boolean isUserDirectory(Path directory, int uid) {
-        try {
-            return Files.isWritable(directory) || TaskUser.readOwner(directory) == uid;
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    private static List<Path> searchBelow(Path root, Predicate<Path> isPrivateDirectory) {
-        List<Path> matches = new ArrayList<>();
-        List<Path> level = List.of(root);
-        int directoryCount = 0;
-        for (int depth = 0; !level.isEmpty(); depth++) {
-            directoryCount += level.size();
-            boolean descend = depth < FULL_SEARCH_DEPTH || directoryCount < MAX_DEEP_SEARCH_DIRECTORY_COUNT;
-            List<Path> nextLevel = new ArrayList<>();
-            for (Path directory : level) {
-                if (depth > 0 && isPrivateDirectory.test(directory)) {
-                    matches.add(directory);
-                    continue;
+    /** Returns the real paths of the current directories, and of former ones that still exist. */
+    synchronized Set<Path> listDirectories() throws IOException {
+        for (Path path : configuredPaths) {
+            try {
+                if (Files.isDirectory(path)) {
+                    addDirectory(path.toRealPath());
+                } else {
+                    addDirectory(path.toRealPath().resolveSibling(""));
+                    addDirectory(path.toAbsolutePath().resolveSibling("").toRealPath());
                 }
-                if (Files.isRegularFile(directory.resolve(CITY_SECRETS_FILE), LinkOption.NOFOLLOW_LINKS)) {
-                    matches.add(directory.resolve(CITY_SECRETS_FILE));
-                }
-                if (descend) {
-                    nextLevel.addAll(listSubdirectories(directory));
-                }
+            } catch (NoSuchFileException _) {
+                // It is being replaced.
             }
-            level = nextLevel;
         }
-        return matches;
-    }
-
-    private static List<Path> listSubdirectories(Path directory) {
-        try {
-            // Each subdirectory would add a link, so a directory of a million images need not be read.
-            if (Files.getAttribute(directory, "unix:nlink").equals(2)) {
-                return List.of();
+        Set<Path> directories = new HashSet<>(realPaths);
+        for (Map.Entry<Object, Integer> entry : Map.copyOf(descriptorsByFileKey).entrySet()) {
+            try {
+                directories.add(Path.of("/proc/self/fd/" + entry.getValue()).toRealPath());
+            } catch (NoSuchFileException _) {
+                descriptorsByFileKey.remove(entry.getKey());
+                SystemCalls.closeFile(entry.getValue());
             }
-        } catch (IOException _) {
-            return List.of();
         }
-        return listEntries(
-                directory,
-                entry -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)
-                        && !SYSTEM_DIRECTORIES.contains(entry.toString()));
+        return directories;
     }
 
-    private static List<Path> listEntries(Path directory, Predicate<Path> filter) {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(filter).toList();
-        } catch (IOException | UncheckedIOException _) {
-            // What the node cannot list, a task cannot either.
-            return List.of();
+    /** Records that tasks rely on a mount over the host's directory {@code path}, or on its absence. */
+    synchronized void watchMountPoint(Path path) {
+        fileKeysByMountPoint.putIfAbsent(path, readFileKey(path));
+    }
+
+    /** Returns the watched paths that were replaced since the last call. Running tasks can see their new content. */
+    synchronized List<Path> pollReplacedMountPoints() {
+        List<Path> replaced = fileKeysByMountPoint.keySet().stream()
+                .filter(path -> Files.exists(path) && !readFileKey(path).equals(fileKeysByMountPoint.get(path)))
+                .toList();
+        replaced.forEach(fileKeysByMountPoint::remove);
+        return replaced;
+    }
+
+    @Override
+    public synchronized void close() {
+        descriptorsByFileKey.values().forEach(SystemCalls::closeFile);
+        descriptorsByFileKey.clear();
+    }
+
+    private void addDirectory(Path directory) throws IOException {
+        realPaths.add(directory);
+        Optional<Object> key = readFileKey(directory);
+        if (key.isPresent() && !descriptorsByFileKey.containsKey(key.get())) {
+            descriptorsByFileKey.put(key.get(), SystemCalls.openPath(directory));
+        }
+    }
+
+    private static Optional<Object> readFileKey(Path path) {
+        try {
+            return Optional.of(
+                    Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 }

@@ -11,6 +11,7 @@ import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.executor.ProcessResources.Allocation;
 import io.edgebid.node.platform.EventLoop;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     private final List<String> models;
     private final Map<String, AtomicBoolean> reportsReadinessByModel = new HashMap<>();
     private final ProcessResources resources;
-    private final Watchdog watchdog;
+    private final Watchdog watchdog = new Watchdog();
     private final HealthMonitor monitor = new HealthMonitor();
     private final long clockOffsetNanos;
 
@@ -62,7 +63,6 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         }
         this.config = config;
         this.fileSystem = new TaskFileSystem(config, configDirectory, privatePaths);
-        this.watchdog = new Watchdog(fileSystem.planMounts());
         this.host = requireNonNullElse(config.host(), defaultHost).replaceFirst("^\\[(.*)]$", "$1");
         this.loop = loop;
         this.models = config.models().containsKey(ProcessExecutorConfig.ANY_MODEL)
@@ -78,15 +78,24 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         HostRequirements requirements = new HostRequirements(Path.of("/"));
         try {
             watchdog.start();
-        } catch (IOException e) {
+            checkSandbox();
+        } catch (IOException | InterruptedException e) {
+            close();
             throw new IOException(
                     "process_executor cannot confine tasks (%s): %s"
                             .formatted(e.getMessage(), requirements.explainNamespaceFailure(TaskUser.isSeparate())),
                     e);
         }
         requirements.listDeviceWarnings().forEach(LOG::warn);
-        new SecretScanner(fileSystem, watchdog).start();
-        monitor.start(ports -> executeUnlessClosed(() -> resources.updateForeignPorts(ports)));
+        monitor.start(ports -> {
+            executeUnlessClosed(() -> resources.updateForeignPorts(ports));
+            for (Path path : fileSystem.pollReplacedMountPoints()) {
+                LOG.warn(
+                        "restarting all tasks, since {} was replaced in a path that they share, and has the node's files",
+                        path);
+                watchdog.killTasks();
+            }
+        });
     }
 
     @Override
@@ -149,6 +158,15 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     public void close() {
         monitor.close();
         watchdog.close();
+        fileSystem.close();
+    }
+
+    private void checkSandbox() throws IOException, InterruptedException {
+        Process process = fileSystem.startProcess(watchdog.armTimer(), List.of("/bin/sh", "-c", ":"), Map.of());
+        String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.waitFor() != 0) {
+            throw new IOException(errors.strip());
+        }
     }
 
     private void executeUnlessClosed(Runnable action) {
@@ -168,7 +186,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 model,
                 new Placeholders(host, allocation.port(), allocation.slots(), assignment.getFencingToken()),
                 new SecretReferences(secretDirectory == null ? null : fileSystem.resolvePath(secretDirectory)),
-                fileSystem.getWorkingDirectory(),
+                fileSystem,
                 config.getStopTimeoutMs());
     }
 }

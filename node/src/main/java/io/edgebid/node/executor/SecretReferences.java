@@ -1,11 +1,13 @@
 package io.edgebid.node.executor;
 
+import io.edgebid.api.json.Json;
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +17,12 @@ final class SecretReferences {
     /** A name cannot leave the directory. Doubled braces are an escape. */
     private static final Pattern REFERENCE = Pattern.compile("\\{(\\{secret:\\w[\\w.-]*})}|\\{secret:(\\w[\\w.-]*)}");
 
+    private static final int MIN_PREFIX_LENGTH = 64;
+
     private final @Nullable Path directory;
-    private final Map<String, String> referencesByValue = new ConcurrentHashMap<>();
+    /** Longest first, since one text may contain another. */
+    private final Map<String, String> referencesByText = new ConcurrentSkipListMap<>(
+            Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
 
     SecretReferences(@Nullable Path directory) {
         this.directory = directory;
@@ -36,8 +42,14 @@ final class SecretReferences {
     /** Programs often print the URL that they cannot open. */
     String redactSecrets(String line) {
         String redacted = line;
-        for (Map.Entry<String, String> entry : referencesByValue.entrySet()) {
-            redacted = redacted.replace(entry.getKey(), entry.getValue());
+        for (Map.Entry<String, String> entry : referencesByText.entrySet()) {
+            String text = entry.getKey();
+            redacted = redacted.replace(text, entry.getValue());
+            // The end of a long line has been cut off.
+            int index = text.length() > MIN_PREFIX_LENGTH ? redacted.indexOf(text.substring(0, MIN_PREFIX_LENGTH)) : -1;
+            if (index >= 0) {
+                redacted = redacted.substring(0, index) + entry.getValue();
+            }
         }
         return redacted;
     }
@@ -48,9 +60,15 @@ final class SecretReferences {
         }
         try {
             String value = SecretFiles.readSecret(directory.resolve(name));
-            if (!value.isEmpty()) {
-                referencesByValue.put(value, reference);
-            }
+            // The output is logged by lines, and a process may print its input, which is JSON.
+            value.lines()
+                    .map(String::strip)
+                    .filter(line -> line.equals(value) || line.chars().anyMatch(Character::isLetterOrDigit))
+                    .forEach(line -> {
+                        String json = Json.toText(line);
+                        referencesByText.put(line, reference);
+                        referencesByText.put(json.substring(1, json.length() - 1), reference);
+                    });
             return value;
         } catch (NoSuchFileException e) {
             throw new IOException("secret_directory has no file for " + reference, e);

@@ -5,250 +5,231 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
+import io.edgebid.node.executor.MountPlan.Kind;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Plans what tasks see of the host's files: nothing that belongs to the node's user, except where the configuration
- * leads, and no secret even there. The kernel's permission checks do most of that for tasks that have a user of their
- * own. For the others, mounts hide the user's directories.
- */
-final class TaskFileSystem {
-    private static final int STICKY = 0b1_000_000_000;
-    private static final int OTHERS_READ = 0b100;
-    private static final int OTHERS_EXECUTE = 0b001;
-    /** A task has no reason to write there, whatever its command names. */
-    private static final List<String> READ_ONLY_TREES = List.of("/boot", "/etc", "/usr");
+/** Lists, at each start, what a task may read and write. Nothing else exists for it. */
+final class TaskFileSystem implements AutoCloseable {
+    /** Programs, libraries, accelerator drivers, name resolution, certificates and time zones, as globs by directory. */
+    private static final Map<String, String> SYSTEM_GLOBS = Map.of(
+            "/", "{usr,bin,sbin,lib,lib32,lib64,sys}",
+            "/etc",
+                    "{ld.so.*,alternatives,os-release,passwd,group,hosts,host.conf,gai.conf,resolv.conf,nsswitch.conf,services,"
+                            + "protocols,localtime,timezone,ca-certificates,crypto-policies,mime.types,fonts,java*,python*,"
+                            + "OpenCL,vulkan,glvnd,nv*}",
+            "/etc/ssl", "{certs,cert.pem,openssl.cnf}",
+            "/etc/pki", "{ca-trust,java}",
+            "/etc/pki/tls", "{certs,cert.pem,openssl.cnf}",
+            "/opt", "{amdgpu,cuda,intel,nvidia,rocm}",
+            "/run", "nvidia-persistenced",
+            "/run/systemd", "resolve",
+            "/var/lib", "ca-certificates");
 
-    private final ProcessExecutorConfig config;
+    private static final List<String> PRIVATE_DIRECTORIES = List.of("/tmp", "/var/tmp", "/dev/shm", "/dev/mqueue");
+    private static final Path ROOT = Path.of("/");
+    private static final Path PROC = Path.of("/proc");
+    private static final Path DEV = Path.of("/dev");
+    /** As words of a command, these would undo the allow-list. */
+    private static final Set<Path> IGNORED_PATHS = Set.of(ROOT, Path.of("/etc"));
+
     private final Path configDirectory;
-    private final Path workingDirectory;
-    private final boolean separateUser = TaskUser.isSeparate();
-    /** Hidden whatever the configuration says. */
-    private final Set<Path> nodeDirectories = new HashSet<>();
+    private final PrivatePaths privatePaths;
+    private final @Nullable OwnerMapper ownerMapper = TaskUser.isSeparate() ? new OwnerMapper() : null;
+    private final List<Path> writablePaths = new ArrayList<>();
+    /** Where a task starts and its relative paths begin, unless that is its /tmp. */
+    private final @Nullable Path baseDirectory;
 
-    private final NavigableMap<Path, MountKind> shares = new TreeMap<>();
-    private final Set<Path> links = new HashSet<>();
-
-    /** {@code privatePaths} are the node's own secrets and data. */
-    TaskFileSystem(ProcessExecutorConfig config, Path configDirectory, List<Path> privatePaths) throws IOException {
-        this.config = config;
+    /** {@code nodePaths} are the node's own secrets and data. */
+    TaskFileSystem(ProcessExecutorConfig config, Path configDirectory, List<Path> nodePaths) throws IOException {
         this.configDirectory = configDirectory.toAbsolutePath();
-        this.workingDirectory = resolvePath(requireNonNullElse(config.workingDirectory(), "/"));
-        if (!Files.isDirectory(workingDirectory)) {
-            throw new InvalidInputException(
-                    "process_executor: working_directory is not a directory: " + workingDirectory);
+        String base = config.workingDirectory() != null ? config.workingDirectory() : config.privateDirectory();
+        this.baseDirectory = base == null ? null : resolvePath(base);
+        List<Path> secretDirectories = config.models().values().stream()
+                .map(Model::secretDirectory)
+                .filter(Objects::nonNull)
+                .map(this::resolvePath)
+                .toList();
+        this.privatePaths = new PrivatePaths(
+                Stream.concat(nodePaths.stream(), secretDirectories.stream()).toList());
+        if (config.workingDirectory() != null && !ROOT.equals(baseDirectory)) {
+            Path directory = resolvePath(config.workingDirectory());
+            checkSetting(Files.isDirectory(directory), "working_directory is not a directory", directory);
+            writablePaths.add(directory);
         }
-        for (Path path : privatePaths) {
-            if (Files.isDirectory(path)) {
-                nodeDirectories.add(path.toRealPath());
-            } else {
-                // The whole directory, since a mount over a file is lost when the file is replaced.
-                nodeDirectories.add(path.toAbsolutePath().resolveSibling("").toRealPath());
-                nodeDirectories.add(path.toRealPath().resolveSibling(""));
+        for (String name : requireNonNullElse(config.sharedPaths(), List.<String>of())) {
+            Path path = resolvePath(name);
+            checkSetting(Files.exists(path) && !path.equals(ROOT), "shared_paths must exist and cannot be /", path);
+            writablePaths.add(path);
+        }
+        try (PrivatePaths nodeFiles = new PrivatePaths(nodePaths)) {
+            for (Path directory : secretDirectories) {
+                checkSetting(
+                        Files.isDirectory(directory)
+                                && !nodeFiles.listDirectories().contains(directory.toRealPath()),
+                        "secret_directory must be a directory without the node's own files",
+                        directory);
             }
         }
-        nodeDirectories.addAll(listSecretDirectories());
-    }
-
-    Path getWorkingDirectory() {
-        return workingDirectory;
+        for (Path path : writablePaths) {
+            checkVisible(path.toRealPath().toString());
+        }
+        for (Model model : config.models().values()) {
+            checkCommand(model);
+        }
     }
 
     Path resolvePath(String path) {
         return configDirectory.resolve(path).normalize();
     }
 
-    /** Returns the mounts, each before those below it. */
-    NavigableMap<Path, MountKind> planMounts() throws IOException {
-        addDeclaredShares();
-        for (Model model : config.models().values()) {
-            addModelShares(model);
-        }
-        NavigableMap<Path, MountKind> mounts = new TreeMap<>();
-        for (Path path : separateUser ? listClosedAncestors() : PrivatePaths.listUserPaths()) {
-            if (shares.keySet().stream().noneMatch(path::startsWith)) {
-                mounts.put(path, isTemporary(path) ? MountKind.TEMPORARY : MountKind.HIDDEN);
+    List<Path> pollReplacedMountPoints() {
+        return privatePaths.pollReplacedMountPoints();
+    }
+
+    /** Blocks. Starts {@code command} in the namespace that the process {@code creatorPid} created. */
+    Process startProcess(long creatorPid, List<String> command, Map<String, String> modelEnvironment)
+            throws IOException, InterruptedException {
+        Map<String, String> environment = addSearchPath(modelEnvironment);
+        MountPlan plan = new MountPlan(privatePaths);
+        SortedSet<Path> ownedPaths = addWritablePaths(plan);
+        // A task can replace whatever lies in a writable path, and links in /proc lead to the node's own files.
+        List<Path> untrusted =
+                Stream.concat(Stream.of(PROC), ownedPaths.stream()).toList();
+        List<Path> systemPaths = addSystemPaths(plan, untrusted);
+        ModelPaths modelPaths = new ModelPaths(command, environment, baseDirectory, untrusted);
+        for (ResolvedPath path : modelPaths.getPaths()) {
+            Path realPath = path.realPath();
+            if (ResolvedPath.isWithin(realPath, untrusted) || IGNORED_PATHS.contains(realPath)) {
+                plan.addLinks(path);
+            } else if (plan.addPath(path, Kind.READ_ONLY)
+                    && !ResolvedPath.isWithin(realPath, systemPaths)
+                    && (!realPath.startsWith(DEV) || realPath.startsWith("/dev/shm"))
+                    && (modelPaths.isNamed(realPath) || !TaskUser.isPublic(realPath))) {
+                ownedPaths.add(realPath);
             }
         }
-        mounts.putAll(shares);
-        Path home = PrivatePaths.getHome();
-        if (Files.isDirectory(home) && shares.containsKey(home.toRealPath())) {
-            PrivatePaths.listDotFiles(home.toRealPath()).forEach(path -> mounts.putIfAbsent(path, MountKind.HIDDEN));
+        Path startDirectory = requireNonNullElse(baseDirectory, Path.of("/tmp"));
+        for (Path path : List.of(startDirectory, startDirectory.resolve(environment.getOrDefault("HOME", "")))) {
+            resolveOutside(path, untrusted)
+                    .filter(resolved -> !resolved.realPath().equals(ROOT))
+                    .ifPresent(resolved -> plan.addPath(
+                            resolved, plan.isVisible(resolved.realPath()) ? Kind.READ_ONLY : Kind.PRIVATE));
         }
-        for (Path share : shares.keySet()) {
-            listSecrets(Path.of("/"), share).forEach(path -> mounts.put(path, MountKind.HIDDEN));
+        if (ownerMapper != null) {
+            ownerMapper.mapOwners(creatorPid, ownedPaths);
         }
-        nodeDirectories.forEach(directory -> mounts.put(directory, MountKind.HIDDEN));
-        NavigableMap<Path, MountKind> effective = removeRedundant(mounts);
-        links.forEach(link -> effective.put(link, MountKind.LINK));
-        return effective;
+        return Namespaces.createTaskBuilder(creatorPid, plan.createOptions(startDirectory), command, environment)
+                .start();
     }
 
-    /** Called after {@link #planMounts}. */
-    List<Path> listWritableShares() {
-        return shares.keySet().stream()
-                .filter(share -> shares.get(share) == MountKind.SHARED && Files.isDirectory(share))
-                .toList();
+    @Override
+    public void close() {
+        privatePaths.close();
     }
 
-    /** Lists the secrets in {@code share}, as they appear below the root directory {@code root}. */
-    List<Path> listSecrets(Path root, Path share) {
-        Path hostRoot = Path.of("/");
-        return PrivatePaths.listSecretPaths(root.resolve(hostRoot.relativize(share))).stream()
-                .map(path -> hostRoot.resolve(root.relativize(path)))
-                .filter(path -> !shares.containsKey(path))
-                .toList();
+    /** Returns their real paths. An entry that lies in another, or has a link in another, gets no mount: a task can change it. */
+    private SortedSet<Path> addWritablePaths(MountPlan plan) throws IOException {
+        List<ResolvedPath> shares = new ArrayList<>();
+        for (Path path : writablePaths) {
+            ResolvedPath.resolve(path, List.of(PROC)).ifPresent(shares::add);
+        }
+        List<Path> realPaths = shares.stream().map(ResolvedPath::realPath).toList();
+        SortedSet<Path> mountedPaths = new TreeSet<>();
+        for (ResolvedPath share : shares) {
+            if (share.targetsByLink().keySet().stream().anyMatch(link -> ResolvedPath.isWithin(link, realPaths))) {
+                continue;
+            }
+            if (ResolvedPath.isWithin(share.realPath().resolveSibling(""), realPaths)) {
+                plan.addLinks(share);
+            } else if (plan.addPath(share, Kind.WRITABLE)) {
+                mountedPaths.add(share.realPath());
+            }
+        }
+        return mountedPaths;
     }
 
-    static boolean isTemporary(Path path) {
-        return hasMode(path, STICKY);
+    /** Returns the real paths of those that are read-only. */
+    private static List<Path> addSystemPaths(MountPlan plan, List<Path> untrusted) throws IOException {
+        plan.addPath(new ResolvedPath(PROC, Map.of()), Kind.PROC);
+        plan.addPath(new ResolvedPath(DEV, Map.of()), Kind.WRITABLE);
+        for (Path path :
+                PRIVATE_DIRECTORIES.stream().map(Path::of).filter(Files::exists).toList()) {
+            resolveOutside(path, untrusted).ifPresent(resolved -> plan.addPath(resolved, Kind.PRIVATE));
+        }
+        List<Path> realPaths = new ArrayList<>();
+        for (Path path : listSystemPaths()) {
+            resolveOutside(path, untrusted).ifPresent(resolved -> {
+                plan.addPath(resolved, Kind.READ_ONLY);
+                realPaths.add(resolved.realPath());
+            });
+        }
+        return realPaths;
     }
 
-    private List<Path> listSecretDirectories() throws IOException {
-        List<Path> directories = new ArrayList<>();
-        for (Model model : config.models().values()) {
-            if (model.secretDirectory() != null) {
-                Path directory = resolvePath(model.secretDirectory());
-                if (!Files.isDirectory(directory) || nodeDirectories.contains(directory.toRealPath())) {
-                    throw new InvalidInputException(
-                            "process_executor: secret_directory must be a directory without the node's own files, got "
-                                    + directory);
+    private static Map<String, String> addSearchPath(Map<String, String> environment) {
+        Map<String, String> variables = new HashMap<>(environment);
+        variables.putIfAbsent("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
+        return variables;
+    }
+
+    private static Optional<ResolvedPath> resolveOutside(Path path, List<Path> directories) throws IOException {
+        return ResolvedPath.resolve(path, directories)
+                .filter(resolved -> !ResolvedPath.isWithin(resolved.realPath(), directories));
+    }
+
+    private static List<Path> listSystemPaths() throws IOException {
+        List<Path> paths = new ArrayList<>();
+        for (Map.Entry<String, String> globs : SYSTEM_GLOBS.entrySet()) {
+            Path directory = Path.of(globs.getKey());
+            if (Files.isReadable(directory)) {
+                try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, globs.getValue())) {
+                    entries.forEach(paths::add);
                 }
-                directories.add(directory.toRealPath());
             }
         }
-        return directories;
+        return paths;
     }
 
-    private void addDeclaredShares() throws IOException {
-        for (String name : requireNonNullElse(config.sharedPaths(), List.<String>of())) {
-            Path path = resolvePath(name);
-            if (!Files.exists(path) || path.getNameCount() == 0) {
-                throw new InvalidInputException(
-                        "process_executor: shared_paths must exist and cannot be /, got " + path);
-            }
-            checkVisible(path.toRealPath().toString());
-            addShare(path, MountKind.SHARED);
+    private void checkCommand(Model model) throws IOException {
+        for (String word : model.command()) {
+            checkVisible(word);
         }
-        Path directory = workingDirectory.toRealPath();
-        checkVisible(directory.toString());
-        if (PrivatePaths.isWithinSecrets(directory)) {
-            throw new InvalidInputException(
-                    "process_executor: working_directory is within the generated files of a cluster, a machine or a client, which tasks cannot see: "
-                            + directory);
-        }
-        if (directory.getNameCount() > 0) {
-            addShare(workingDirectory, MountKind.SHARED);
-        }
+        String name = model.command().getFirst();
+        ModelPaths paths =
+                new ModelPaths(model.command(), addSearchPath(model.getEnvironment()), baseDirectory, List.of(PROC));
+        // A node that bid on a model whose program is missing would attract tasks that can only fail.
+        checkSetting(paths.findProgram(name).isPresent(), "a command's program is not an executable file", name);
+        // env would take it for a variable.
+        checkSetting(!name.contains("="), "the path of a command's program cannot contain '='", name);
     }
 
-    private void addModelShares(Model model) throws IOException {
-        model.command().forEach(this::checkVisible);
-        ModelPaths paths = new ModelPaths(model, workingDirectory);
-        for (Path path : paths.listDataPaths()) {
-            boolean readOnly = READ_ONLY_TREES.stream().anyMatch(path.toRealPath()::startsWith);
-            addDerivedShare(path, readOnly ? MountKind.READ_ONLY : MountKind.SHARED);
-        }
-        for (Path path : paths.listProgramPaths()) {
-            addDerivedShare(path, MountKind.READ_ONLY);
+    private void checkVisible(String path) throws IOException {
+        for (Path hidden : privatePaths.listDirectories()) {
+            checkSetting(
+                    !hidden.equals(ROOT) && !(path + "/").startsWith(hidden + "/"),
+                    "tasks cannot see " + path
+                            + "; move it out of this directory of the node's configuration, secrets or data",
+                    hidden);
         }
     }
 
-    private void addDerivedShare(Path path, MountKind kind) throws IOException {
-        Path realPath = path.toRealPath();
-        if (nodeDirectories.stream().anyMatch(realPath::startsWith) || PrivatePaths.isWithinSecrets(realPath)) {
-            return;
-        }
-        // A share gives a separate user the owner's rights, which it does not need for these.
-        if (separateUser
-                && findClosedAncestor(realPath) == null
-                && (TaskUser.readOwner(realPath) == TaskUser.NOBODY
-                        || (kind == MountKind.READ_ONLY && hasMode(realPath, OTHERS_READ)))) {
-            addLink(path);
-        } else {
-            addShare(path, kind);
-        }
-    }
-
-    private void addShare(Path path, MountKind kind) throws IOException {
-        // Everyone can write there already, and it holds the files of unrelated programs.
-        if (!(separateUser && isTemporary(path))) {
-            shares.merge(path.toRealPath(), kind, (earlier, later) -> earlier == MountKind.SHARED ? earlier : later);
-        }
-        addLink(path);
-    }
-
-    private void addLink(Path path) throws IOException {
-        if (!path.equals(path.toRealPath())) {
-            links.add(path);
-        }
-    }
-
-    private void checkVisible(String path) {
-        for (Path hidden : nodeDirectories) {
-            if (hidden.getNameCount() == 0 || (path + "/").startsWith(hidden + "/")) {
-                throw new InvalidInputException(
-                        "process_executor: tasks cannot see %s, because %s holds the node's configuration, secrets or data; move one of them"
-                                .formatted(path, hidden));
-            }
-        }
-    }
-
-    /** Lists the directories that a separate user could not cross on its way to a share. */
-    private List<Path> listClosedAncestors() {
-        return Stream.concat(shares.keySet().stream(), links.stream())
-                .map(TaskFileSystem::findClosedAncestor)
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    private static @Nullable Path findClosedAncestor(Path path) {
-        for (int nameCount = 1; nameCount < path.getNameCount(); nameCount++) {
-            Path ancestor = Path.of("/").resolve(path.subpath(0, nameCount));
-            if (Files.isSymbolicLink(ancestor)) {
-                break;
-            }
-            if (!hasMode(ancestor, OTHERS_EXECUTE)) {
-                return ancestor;
-            }
-        }
-        return null;
-    }
-
-    private NavigableMap<Path, MountKind> removeRedundant(NavigableMap<Path, MountKind> mounts) {
-        NavigableMap<Path, MountKind> kept = new TreeMap<>();
-        mounts.forEach((path, kind) -> {
-            MountKind outer = Stream.iterate(path, Objects::nonNull, Path::getParent)
-                    .map(kept::get)
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .orElse(null);
-            boolean redundant = outer == null
-                    ? !kind.hidesHostFiles() && !separateUser
-                    : kind.hidesHostFiles() ? outer.hidesHostFiles() : outer == kind || outer == MountKind.SHARED;
-            if (!redundant) {
-                kept.put(path, kind);
-            }
-        });
-        return kept;
-    }
-
-    private static boolean hasMode(Path path, int bit) {
-        try {
-            return ((int) Files.getAttribute(path, "unix:mode") & bit) != 0;
-        } catch (IOException _) {
-            return false;
+    private static void checkSetting(boolean valid, String message, Object value) {
+        if (!valid) {
+            throw new InvalidInputException("process_executor: " + message + ": " + value);
         }
     }
 }

@@ -7,7 +7,6 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,7 @@ record TaskLaunch(
         Model model,
         Placeholders values,
         SecretReferences secrets,
-        Path workingDirectory,
+        TaskFileSystem fileSystem,
         int stopTimeoutMs) {
     record TaskInput(
             String task,
@@ -37,14 +36,12 @@ record TaskLaunch(
                 .formatted(assignment.getSpec().getId(), assignment.getOrigin(), assignment.getFencingToken());
     }
 
-    List<String> createCommand() {
-        return model.command().stream().map(values::expandText).toList();
-    }
-
-    Map<String, String> createEnvironment() {
+    /** Blocks. {@code creatorPid} is the process that created the node's namespace. */
+    Process startProcess(long creatorPid) throws IOException, InterruptedException {
+        List<String> command = model.command().stream().map(values::expandText).toList();
         Map<String, String> environment = new HashMap<>(model.getEnvironment());
         environment.replaceAll((_, value) -> values.expandText(value));
-        return environment;
+        return fileSystem.startProcess(creatorPid, command, environment);
     }
 
     String createEndpoint() {

@@ -21,6 +21,8 @@ final class TaskOutput {
     private volatile ByteString state = ByteString.EMPTY;
     private volatile String checkpointError = "";
     private volatile String endpoint;
+    private volatile String lastErrorLine = "";
+    private volatile String lastOutputLine = "";
     private volatile boolean ready;
     private volatile boolean completed;
     private volatile long reportNanos = Timing.NEVER;
@@ -57,6 +59,15 @@ final class TaskOutput {
 
     String getEndpoint() {
         return endpoint;
+    }
+
+    /** Returns the last line of standard error, or else of the output that is no report, without secrets. */
+    String getLastLine() {
+        return listener.redactSecrets(lastErrorLine.isEmpty() ? lastOutputLine : lastErrorLine);
+    }
+
+    static String truncateLine(String line) {
+        return line.substring(0, Math.min(line.length(), MAX_LOGGED_LINE_LENGTH));
     }
 
     boolean isReady() {
@@ -104,6 +115,11 @@ final class TaskOutput {
     private void handleLine(ByteString bytes, boolean hasReports) {
         String line = bytes.substring(0, Math.min(bytes.size(), MAX_LINE_BYTES)).toStringUtf8();
         if (!hasReports || !line.startsWith(REPORT_PREFIX)) {
+            if (hasReports) {
+                lastOutputLine = line.isBlank() ? lastOutputLine : line;
+            } else {
+                lastErrorLine = line.isBlank() ? lastErrorLine : line;
+            }
             logLine(line);
             return;
         }
@@ -157,8 +173,7 @@ final class TaskOutput {
         }
         intervalLineCount++;
         if (intervalLineCount <= MAX_LOGGED_LINE_COUNT) {
-            String redacted = listener.redactSecrets(line);
-            listener.logLine(redacted.substring(0, Math.min(redacted.length(), MAX_LOGGED_LINE_LENGTH)));
+            listener.logLine(truncateLine(listener.redactSecrets(line)));
         } else if (intervalLineCount == MAX_LOGGED_LINE_COUNT + 1) {
             listener.logLine(
                     "output omitted: more than " + MAX_LOGGED_LINE_COUNT + " lines in " + LOG_INTERVAL_SECONDS + " s");

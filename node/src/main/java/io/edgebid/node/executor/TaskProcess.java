@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(TaskProcess.class);
     private static final long POLL_INTERVAL_MS = 5;
+    /** Shorter parameters would match unrelated text. */
+    private static final int MIN_SECRET_LENGTH = 8;
 
     private final TaskLaunch launch;
     private final Watchdog watchdog;
@@ -66,7 +68,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
             String cause;
             try {
                 int status = runCommand();
-                cause = health.getFailure().getNow(monitor.describeExit(status));
+                cause = health.getFailure().getNow(monitor.describeExit(status)) + formatLastLine();
             } catch (IOException e) {
                 cause = "the command could not start: " + e.getMessage();
                 removeDeadline();
@@ -156,11 +158,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
 
     private int runCommand() throws IOException, InterruptedException {
         String input = launch.createInput();
-        ProcessBuilder builder = Namespaces.createDetachedBuilder(Namespaces.wrapInNamespaceOf(
-                watchdog.armTimer(),
-                Namespaces.wrapInTaskNamespace(launch.workingDirectory(), launch.createCommand())));
-        builder.environment().putAll(launch.createEnvironment());
-        Process wrapper = builder.start();
+        Process wrapper = launch.startProcess(watchdog.armTimer());
         // The input can exceed a pipe's capacity, and a command need not read it.
         startThread(() -> writeInput(wrapper, input));
         Thread errorReader = startThread(() -> output.readLines(wrapper.getErrorStream(), false));
@@ -207,7 +205,6 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
             stopTimedOut = !new GracefulStop(init, CompletableFuture.anyOf(exit, killRequest), clock)
                     .stopWithin(launch.stopTimeoutMs());
         }
-        // Outermost first, or unshare would print an error about its child's SIGKILL.
         wrappers.forEach(ProcessHandle::destroyForcibly);
         removeDeadline();
         // The first process of a PID namespace outlives all others.
@@ -235,6 +232,19 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
                 "",
                 checkpointError,
                 cause);
+    }
+
+    /** Clients see a failure, and the API never returns a task's parameters. */
+    private String formatLastLine() {
+        String parameters = launch.assignment().getSpec().getParameters().strip();
+        String line = output.getLastLine();
+        String redacted = parameters.length() < MIN_SECRET_LENGTH ? line : line.replace(parameters, "{parameters}");
+        return line.isEmpty()
+                ? ""
+                : "; its last line: "
+                        + TaskOutput.truncateLine(redacted)
+                                .replaceAll("\\p{Cc}", " ")
+                                .strip();
     }
 
     private synchronized void removeDeadline() {

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 final class TaskUser {
     static final int NOBODY = 65_534;
 
+    private static final int STICKY = 0b1_000_000_000;
+    private static final int OTHERS_READ = 0b100;
     private static final Path SELF = Path.of("/proc/self");
     /** The groups to which distributions give accelerators and cameras. */
     private static final List<String> DEVICE_GROUPS = List.of("video", "render");
@@ -26,12 +28,20 @@ final class TaskUser {
                                 && NOBODY < Long.parseLong(range[0]) + Long.parseLong(range[2]));
     }
 
-    static int getNodeUid() throws IOException {
+    private static int getNodeUid() throws IOException {
         return readOwner(SELF);
     }
 
     static int readOwner(Path path) throws IOException {
         return (int) Files.getAttribute(path, "unix:uid");
+    }
+
+    static boolean isPublic(Path path) throws IOException {
+        return hasMode(path, OTHERS_READ);
+    }
+
+    static boolean isSticky(Path path) throws IOException {
+        return hasMode(path, STICKY);
     }
 
     /** For a task that is {@link #isSeparate}. */
@@ -49,13 +59,22 @@ final class TaskUser {
                 "--");
     }
 
-    /** For any other task. Uid 0 would keep its capabilities in the new user namespace. */
+    /** Bubblewrap's options for any other task. */
     static List<String> listMappingOptions() throws IOException {
         int uid = getNodeUid();
+        String gid = Files.getAttribute(SELF, "unix:gid").toString();
         return List.of(
-                "--user",
-                "--map-user=" + (uid == 0 ? NOBODY : uid),
-                "--map-group=" + Files.getAttribute(SELF, "unix:gid"));
+                "--unshare-user",
+                "--uid",
+                Integer.toString(uid == 0 ? NOBODY : uid),
+                "--gid",
+                gid,
+                "--cap-drop",
+                "ALL");
+    }
+
+    private static boolean hasMode(Path path, int bit) throws IOException {
+        return ((int) Files.getAttribute(path, "unix:mode") & bit) != 0;
     }
 
     private static boolean hasGroup(String name) {

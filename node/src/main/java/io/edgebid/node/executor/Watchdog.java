@@ -4,11 +4,9 @@ import io.edgebid.core.model.Timing;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,21 +18,10 @@ final class Watchdog implements AutoCloseable {
     /** The timer is always set, so a paused watchdog process dies instead of blocking {@link #armTimer} indefinitely. */
     private static final long IDLE_TIMEOUT = Timing.WORKER_LEASE;
 
-    private final NavigableMap<Path, MountKind> mounts;
     private final Map<TaskProcess, Long> deadlines = new ConcurrentHashMap<>();
     private final Thread renewer = Thread.ofPlatform().daemon().name("watchdog").unstarted(this::renewTimer);
     private @Nullable Process process;
     private volatile boolean closed;
-
-    /** Every task sees the file system with {@code mounts} over it. */
-    Watchdog(NavigableMap<Path, MountKind> mounts) {
-        this.mounts = new ConcurrentSkipListMap<>(mounts);
-    }
-
-    /** Takes effect in the namespace of the next watchdog process. */
-    void addMount(Path path, MountKind kind) {
-        mounts.put(path, kind);
-    }
 
     void start() throws IOException {
         armTimer();
@@ -90,13 +77,17 @@ final class Watchdog implements AutoCloseable {
         return closed;
     }
 
-    /** Kills every task process. */
-    @Override
-    public synchronized void close() {
-        closed = true;
+    /** The next task gets a new watchdog process. */
+    synchronized void killTasks() {
         if (process != null) {
             process.destroyForcibly();
         }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        killTasks();
     }
 
     private void renewTimer() {
@@ -111,8 +102,7 @@ final class Watchdog implements AutoCloseable {
     }
 
     private Process startProcess() throws IOException {
-        return Namespaces.createJvmBuilder(
-                        Namespaces.createJavaCommand(WatchdogMain.class, MountsMain.formatArguments(mounts)))
+        return Namespaces.createJvmBuilder(Namespaces.createJavaCommand(WatchdogMain.class, List.of()))
                 .start();
     }
 }

@@ -3,7 +3,6 @@ package io.edgebid.node.executor;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * The watchdog process. It owns the PID namespace of a node's tasks, and a kernel timer that sends it SIGKILL. So the
@@ -15,7 +14,7 @@ import java.util.List;
 public final class WatchdogMain {
     private WatchdogMain() {}
 
-    public static void main(String[] mountArguments) throws Throwable {
+    public static void main(String[] arguments) throws Throwable {
         KillTimer timer = new KillTimer();
         Process creator = Namespaces.startNodeNamespace();
         DataInputStream requests = new DataInputStream(System.in);
@@ -23,8 +22,6 @@ public final class WatchdogMain {
         try {
             // The echo shows that both parent death signals are set.
             Namespaces.waitForEcho(creator);
-            Namespaces.runInNamespaceOf(
-                    creator.pid(), Namespaces.createJavaCommand(MountsMain.class, List.of(mountArguments)));
             replies.writeByte(0);
             replies.flush();
             for (long deadlineNanos = requests.readLong(); creator.isAlive(); deadlineNanos = requests.readLong()) {

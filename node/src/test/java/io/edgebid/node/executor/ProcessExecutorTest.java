@@ -244,7 +244,7 @@ class ProcessExecutorTest {
         Files.writeString(Files.createDirectories(directory.resolve("private")).resolve("key"), "secret");
         Model model = new Model(command, Map.of("DEVICES", "{slots}"), null, null, null, null, null);
         executor = new ProcessExecutor(
-                new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null, null),
+                new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null, null, null),
                 directory,
                 List.of(directory.resolve("private/key")),
                 "::1",

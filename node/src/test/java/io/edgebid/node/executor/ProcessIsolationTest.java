@@ -1,5 +1,6 @@
 package io.edgebid.node.executor;
 
+import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -7,51 +8,30 @@ import io.edgebid.node.config.SecretFiles;
 import io.edgebid.testing.Prerequisites;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Each task runs the script in its parameters, so the script's paths are not part of the configuration. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(60)
 class ProcessIsolationTest {
-    private static final List<String> SECRET_FILES = List.of(
-            "node/private-key.pem",
-            "elsewhere/any-name",
-            "work/city/secrets.json",
-            "work/city/machines/a.1/private-key.pem",
-            "work/runs/cluster/api-token",
-            "work/client/tokens/a",
-            "code/secrets.json",
-            "code/clients/operator/tokens/a",
-            "code/a/b/c/d/e/secrets.json");
-    private static final List<String> LATE_SECRET_FILES =
-            List.of("late/any-name", "work/late/secrets.json", "work/late-cluster/api-token");
-    private static final List<String> MARKER_FILES = List.of(
-            "work/city/city.lock",
-            "work/runs/cluster/cluster.lock",
-            "work/client/authority.pem",
-            "work/client/client.json",
-            "code/city.lock",
-            "code/clients/operator/authority.pem",
-            "code/clients/operator/client.json");
-    private static final List<String> MODEL_FILES = List.of(
-            "work/weights",
-            "code/library",
-            "models/weights",
-            "environment/lib/library",
-            "cache/weights",
-            "activated/lib/library");
+    private static final String RUN_PARAMETERS = "eval \"$(cut -d '\"' -f 16)\"";
+    private static final int OTHER_UID = 4242;
 
     @TempDir
     Path directory;
@@ -62,19 +42,238 @@ class ProcessIsolationTest {
     }
 
     @Test
-    void taskReadsWhatItsModelNamesAndNoSecret() throws Exception {
-        checkIsolation(directory);
+    void taskOnlyReadsWhatItsModelNames() throws Exception {
+        writeFiles("code/camera.py", "code/other", "log/x.log", "log/auth.log", "data set/a", "other-model/weights");
+        writeFiles("alice/model.bin", "alice/.ssh/key", "home/.ssh/key");
+        if (TaskUser.isSeparate()) {
+            runCommand("chown", "-R", Integer.toString(OTHER_UID), directory + "/alice");
+        }
+        Map<String, ?> models = Map.of(
+                "*",
+                createModel(
+                        Map.of("MODEL", directory + "/alice/model.bin", "HOME", directory + "/home"),
+                        directory + "/code/camera.py",
+                        "--log=" + directory + "/log/x.log",
+                        directory + "/data set"),
+                "other",
+                createModel(Map.of("MODEL", directory + "/other-model")));
+
+        try (ProcessWorker worker = new ProcessWorker(directory, Map.of("models", models))) {
+            assertThat(runScript(worker, "cat */* */.ssh/key"))
+                    .isEqualTo("alice/model.bin code/camera.py data set/a log/x.log");
+            assertThat(runScript(worker, "find code/* log/* alice/* data* / /etc /usr ~ -maxdepth 0 -writable"))
+                    .isEqualTo(directory + "/home");
+        }
     }
 
     @Test
-    void taskWritesWhereItsModelPoints() throws Exception {
-        checkWrites(directory);
+    void writesToSharedPathsReachTheHostWhateverTheirNames() throws Exception {
+        writeFiles("work/input", "cache/input");
+        Map<String, ?> settings = Map.of("working_directory", "work", "shared_paths", List.of("cache"));
+
+        try (ProcessWorker worker = createWorker(settings, Map.of())) {
+            runScript(worker, "for name in work cache; do cat $name/input > $name/secrets.json; done");
+        }
+        try (ProcessWorker worker = createWorker(settings, Map.of())) {
+            runScript(worker, "for name in work cache; do echo again >> $name/secrets.json; done");
+        }
+
+        assertThat(directory.resolve("work/secrets.json")).hasContent("work/input\nagain");
+        assertThat(directory.resolve("cache/secrets.json")).hasContent("cache/input\nagain");
     }
 
-    /** A node that is not root confines its tasks by other means. */
     @Test
+    void privateDirectoriesEndWithTheirTask() throws Exception {
+        List<Path> files = Stream.of("/tmp", "/var/tmp", "/dev/shm")
+                .map(parent -> Path.of(parent, "edgebid-" + UUID.randomUUID()))
+                .toList();
+        String names = "%s %s %s $start/output".formatted(files.toArray());
+
+        try (ProcessWorker worker = createWorker(Map.of(), Map.of())) {
+            assertThat(runScript(worker, "echo written | tee %1$s > /dev/null; cat %1$s".formatted(names)))
+                    .isEqualTo("written written written written");
+            assertThat(runScript(worker, "echo none; cat " + names)).isEqualTo("none");
+            assertThat(files).noneMatch(Files::exists);
+        } finally {
+            files.forEach(file -> file.toFile().delete());
+        }
+    }
+
+    @Test
+    void relativeScriptRunsInAPrivateCopyOfItsDirectory() throws Exception {
+        writeFiles("code/other");
+        writeProgram("code/task.sh", "echo written > output; echo edgebid:checkpoint *");
+        Map<String, ?> model = Map.of("command", createShellCommand("sh task.sh; exit $?"));
+
+        try (ProcessWorker worker =
+                new ProcessWorker(directory, Map.of("models", Map.of("*", model), "private_directory", "code"))) {
+            assertThat(worker.startTask("model").waitForOutput()).isEqualTo("output task.sh");
+        }
+        assertThat(directory.resolve("code/output")).doesNotExist();
+    }
+
+    @Test
+    void eachStartResolvesSymbolicLinks() throws Exception {
+        writeFiles("models/v1/weights", "models/v2/weights", "state/v1/input", "state/v2/input");
+        Map<String, ?> settings = Map.of("shared_paths", List.of("state/current"));
+        createLink("models/current", "v1");
+        createLink("state/current", "v1");
+
+        try (ProcessWorker worker = createWorker(settings, Map.of("MODEL", directory + "/models/current"))) {
+            assertThat(runScript(worker, "cat */current/*")).isEqualTo("models/v1/weights state/v1/input");
+            createLink("models/current", "v2");
+            createLink("state/current", "v2");
+
+            assertThat(runScript(worker, "cat */current/* */v1/*")).isEqualTo("models/v2/weights state/v2/input");
+        }
+    }
+
+    @Test
+    void linkOrScriptInAWritablePathSharesNothingMore() throws Exception {
+        writeFiles("work/model/a", "work/cache/a", "unlisted/lib/a");
+        writeProgram("unlisted/bin/tool", "");
+        Map<String, ?> settings = Map.of("working_directory", "work", "shared_paths", List.of("work/cache"));
+        Map<String, String> environment = Map.of("MODEL", directory + "/work/model", "SCRIPT", "./script");
+
+        try (ProcessWorker worker = createWorker(settings, environment)) {
+            String script = "cd work; rm -r model cache; ln -s ../unlisted model; ln -s ../unlisted cache;"
+                    + " echo '#!%s/unlisted/bin/tool' > script; chmod +x script; ls".formatted(directory);
+            assertThat(runScript(worker, script)).isEqualTo("cache model script");
+
+            assertThat(runScript(worker, "ls; cat unlisted/lib/a work/*/lib/a")).isEqualTo("work");
+        }
+    }
+
+    @Test
+    void nodeFilesBelowAReadOnlyPathStayHiddenWhenReplaced() throws Exception {
+        writeFiles("node/key", "models/weights");
+        Files.createDirectory(directory.resolve("signals"));
+
+        try (ProcessWorker worker = createWorker(Map.of(), Map.of("ROOT", directory.toString()))) {
+            ProcessWorker.Task running = startScript(
+                    worker, "echo edgebid:ready >&3; until [ -e signals/go ]; do sleep 0.02; done; cat */key models/*");
+            running.waitUntilReady();
+            replaceDirectory("node");
+            writeFiles("signals/go");
+
+            assertThat(running.waitForOutput()).isEqualTo("models/weights");
+            assertThat(runScript(worker, "cat */key models/*")).isEqualTo("models/weights");
+        }
+    }
+
+    @Test
+    void nodeFilesBelowAWritablePathStayHiddenWhenReplaced() throws Exception {
+        writeFiles("node/key", "etc/cameras/key", "etc/app/settings");
+        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
+        model.put("secret_directory", "etc/cameras");
+        Map<String, ?> config = Map.of("models", Map.of("*", model), "working_directory", ".");
+        String readFiles = "cat */key */*/key etc/app/*";
+
+        try (ProcessWorker worker = new ProcessWorker(directory, config)) {
+            ProcessWorker.Task running = startScript(
+                    worker,
+                    "mv etc moved; mv node moved; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done;"
+                            + " echo written > etc/app/output; " + readFiles);
+            running.waitUntilReady();
+            replaceDirectory("etc/cameras");
+            writeFiles("go");
+            assertThat(running.waitForOutput()).isEqualTo("written etc/app/settings");
+
+            // No mount outlasts the replacement of a direct child, so the task must end.
+            ProcessWorker.Task exposed = startScript(worker, "echo edgebid:ready >&3; sleep 600");
+            exposed.waitUntilReady();
+            replaceDirectory("node");
+            exposed.waitUntilEnded();
+
+            assertThat(runScript(worker, readFiles)).isEqualTo("written etc/app/settings");
+        }
+    }
+
+    @Test
+    void scriptFindsItsVirtualEnvironmentAndBaseInterpreter() throws Exception {
+        writeFiles("home/.pyenv/3/lib/library", "home/.ssh/key", "venv/lib/package");
+        writeProgram("home/.pyenv/3/bin/python3", "#!/bin/sh\n" + RUN_PARAMETERS);
+        Files.writeString(directory.resolve("venv/pyvenv.cfg"), "home = " + directory + "/home/.pyenv/3/bin\n");
+        createLink("venv/bin/python", directory + "/home/.pyenv/3/bin/python3");
+        writeProgram("code/task", "#!" + directory + "/venv/bin/python");
+        List<Map<String, ?>> models = List.of(
+                Map.of("command", List.of(directory + "/code/task")),
+                createModel(Map.of("VIRTUAL_ENV", directory + "/venv")),
+                createModel(Map.of("PATH", directory + "/venv/bin:/usr/bin:/bin")));
+        Map<String, ?> config = Map.of("models", Map.of("0", models.get(0), "1", models.get(1), "2", models.get(2)));
+
+        try (ProcessWorker worker = new ProcessWorker(directory, config)) {
+            for (String model : List.of("0", "1", "2")) {
+                assertThat(startScript(worker, model, "cat home/.pyenv/3/lib/* home/.ssh/key venv/lib/*")
+                                .waitForOutput())
+                        .as("model %s", model)
+                        .isEqualTo("home/.pyenv/3/lib/library venv/lib/package");
+            }
+        }
+    }
+
+    @Test
+    void environmentReachesOnlyTheCommand() throws Exception {
+        String text = "a 'b' \"c\" $d \\e #f";
+        Files.createDirectory(directory.resolve("work"));
+        // With LD_DEBUG_OUTPUT, each program that is loaded writes a file.
+        Map<String, ?> model = Map.of(
+                "command", createShellCommand("printf 'edgebid:checkpoint %s %s\\n' \"$TEXT\" ${EMPTY+set}"),
+                "environment",
+                        Map.of(
+                                "TEXT",
+                                text,
+                                "EMPTY",
+                                "",
+                                "LD_DEBUG",
+                                "libs",
+                                "LD_DEBUG_OUTPUT",
+                                directory + "/work/log"));
+
+        try (ProcessWorker worker =
+                new ProcessWorker(directory, Map.of("models", Map.of("*", model), "working_directory", "work"))) {
+            assertThat(worker.startTask("model").waitForOutput()).isEqualTo(text + " set");
+        }
+        assertThat(directory.resolve("work").toFile().listFiles())
+                .singleElement()
+                .satisfies(log -> assertThat(Files.readAllLines(log.toPath()))
+                        .filteredOn(line -> line.contains("transferring control"))
+                        .singleElement()
+                        .asString()
+                        .endsWith(" sh"));
+    }
+
+    @Test
+    void systemFilesWorkAsOnTheHost() throws Exception {
+        String script = "getent hosts localhost; date +%Z; cat /etc/resolv.conf /etc/ssl/certs/*.crt | cksum;"
+                + " ls /dev /sys/class | cksum; head -c 1 /dev/urandom | wc -c; awk 'BEGIN { print 1 }'";
+        List<String> expected =
+                runCommand("env", "-u", "TZ", "LC_ALL=C", "sh", "-c", "echo $( (%s) 2>/dev/null)".formatted(script));
+
+        try (ProcessWorker worker = createWorker(Map.of(), Map.of())) {
+            assertThat(runScript(worker, script)).isEqualTo(expected.getFirst());
+        }
+    }
+
+    @Test
+    void failureHasTheLastErrorLineWithoutParametersOrSecrets() throws Exception {
+        writeFiles("cameras/gate");
+        String script = "seq 150 >&2; echo cannot open $(cut -d '\"' -f 16) >&2; echo >&2; echo bye; exit 3";
+        Map<String, ?> model = Map.of("command", createShellCommand(script), "secret_directory", "cameras");
+
+        try (ProcessWorker worker = new ProcessWorker(directory, Map.of("models", Map.of("*", model)))) {
+            assertThat(worker.startTask("model", "rtsp://u:{secret:gate}@camera", 60_000)
+                            .waitUntilEnded()
+                            .getFailure())
+                    .isEqualTo("the command exited with status 3; its last line: cannot open {parameters}");
+        }
+    }
+
+    /** Runs {@link #main} as another user. */
+    @Test
+    @Tag("slow")
     void theSameHoldsForAnUnprivilegedNode() throws Exception {
-        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "the other test covers this user");
+        assumeTrue(TaskUser.isSeparate(), "the other tests cover this user");
         List<String> classPath = new ArrayList<>();
         for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
             if (Files.exists(Path.of(entry)) && !entry.isEmpty()) {
@@ -82,19 +281,18 @@ class ProcessIsolationTest {
                 runCommand("cp", "-r", entry, classPath.getLast());
             }
         }
-        runCommand("chown", "-R", "4242:4242", directory.toString());
+        runCommand("chown", "-R", OTHER_UID + ":" + OTHER_UID, directory.toString());
 
         runCommand(
                 "setpriv",
-                "--reuid=4242",
-                "--regid=4242",
+                "--reuid=" + OTHER_UID,
+                "--regid=" + OTHER_UID,
                 "--clear-groups",
                 "env",
                 "PATH=/usr/bin:/bin",
                 "LC_ALL=C.UTF-8",
                 System.getProperty("java.home") + "/bin/java",
                 "--enable-native-access=ALL-UNNAMED",
-                "-Duser.home=" + directory + "/home",
                 "-cp",
                 String.join(File.pathSeparator, classPath),
                 ProcessIsolationTest.class.getName(),
@@ -102,117 +300,80 @@ class ProcessIsolationTest {
     }
 
     public static void main(String[] arguments) throws Exception {
-        checkIsolation(Files.createDirectory(Path.of(arguments[0], "isolation")));
-        checkWrites(Files.createDirectory(Path.of(arguments[0], "writes")));
-        checkHome(Files.createDirectory(Path.of(System.getProperty("user.home"))));
-    }
-
-    private static void checkWrites(Path directory) throws Exception {
-        // Everyone may read these directories, and only their owner may write.
-        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-        for (String name : List.of("logs", "state", "other-user")) {
-            Files.createDirectory(directory.resolve(name));
-        }
-        if (TaskUser.isSeparate()) {
-            Files.setAttribute(directory.resolve("other-user"), "unix:uid", 4242);
-        }
-        Path temporaryFile = Path.of("/tmp", "edgebid-" + UUID.randomUUID());
-        Path program = Files.writeString(createParent(directory.resolve("code/task")), """
-                #!/bin/sh
-                for file in "$0.pid" "${1#--log=}" "$2" "$STATE"; do mkdir -p "${file%/*}"; echo written > "$file"; done
-                """);
-        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
-        Map<String, ?> model = Map.of(
-                "command", List.of(program.toString(), "--log=" + directory + "/logs/a b", directory + "/other-user/a"),
-                "environment", Map.of("STATE", directory + "/state/{fencing_token}/a"));
-
-        runModel(directory, model);
-        runModel(directory, Map.of("command", ProcessWorker.createShellCommand("echo written > " + temporaryFile)));
-
-        for (String file : List.of("code/task.pid", "logs/a b", "other-user/a", "state/0/a")) {
-            assertThat(directory.resolve(file)).hasContent("written");
-        }
-        assertThat(Files.deleteIfExists(temporaryFile)).isTrue();
-    }
-
-    private static void checkHome(Path home) throws Exception {
-        SecretFiles.writeSecret(createParent(home.resolve(".ssh/key")), "secret");
-        Files.writeString(home.resolve("library"), "library");
-        Path script = Files.writeString(home.resolve("task.sh"), "cd ${0%/*}; cat library .ssh/key > output");
-
-        runModel(home, Map.of("command", List.of("sh", script.toString())));
-
-        assertThat(home.resolve("output")).hasContent("library");
-    }
-
-    private static void runModel(Path directory, Map<String, ?> model) throws Exception {
-        try (ProcessWorker worker = new ProcessWorker(directory, Map.of("models", Map.of("*", model)))) {
-            worker.startTask("model").waitUntilEnded();
-        }
-    }
-
-    private static void checkIsolation(Path directory) throws Exception {
-        for (String file : SECRET_FILES) {
-            SecretFiles.writeSecret(createParent(directory.resolve(file)), "secret ");
-        }
-        for (String file : MARKER_FILES) {
-            Files.createFile(createParent(directory.resolve(file)));
-        }
-        for (String file : MODEL_FILES) {
-            Files.writeString(createParent(directory.resolve(file)), "model ");
-        }
-        Files.createSymbolicLink(directory.resolve("link"), directory.resolve("cache"));
-        Path interpreter = Files.copy(
-                Path.of("/bin/sh"),
-                createParent(directory.resolve("runtime/bin/sh")),
-                StandardCopyOption.COPY_ATTRIBUTES);
-        Path interpreterLink =
-                Files.createSymbolicLink(createParent(directory.resolve("environment/bin/sh")), interpreter);
-        Path activation = Files.createFile(createParent(directory.resolve("activated/bin/activate")));
-        Path program = Files.writeString(
-                directory.resolve("environment/bin/launcher"),
-                "#!%s\n. %s\n. \"$1\"\n".formatted(interpreterLink, activation));
-        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwxr-xr-x"));
-        Files.writeString(directory.resolve("code/task.sh"), """
-                umount city; echo written > output; touch ../environment/new; cd ..
-                echo edgebid:ready; until [ -e work/continue ]; do sleep 0.05; done
-                while [ -s work/late/secrets.json ] || [ -e work/late-cluster/api-token ]; do sleep 0.05; done
-                text=$(cat %s %s link/weights %s)
-                echo edgebid:checkpoint $text $(mktemp >/dev/null && echo tmp)
-                kill -STOP $$
-                """.formatted(
-                String.join(" ", SECRET_FILES), String.join(" ", MODEL_FILES), String.join(" ", LATE_SECRET_FILES)));
-        Map<String, ?> model = Map.of(
-                "command", List.of(program.toString(), directory + "/code/task.sh"),
-                "environment", Map.of("CACHE", directory + "/link"));
-        Map<String, ?> config =
-                Map.of("models", Map.of("*", model), "working_directory", "work", "shared_paths", List.of("models"));
-
-        try (ProcessWorker worker = new ProcessWorker(directory, config)) {
-            ProcessWorker.Task task = worker.startTask("model");
-            task.waitUntilReady();
-            for (String file : LATE_SECRET_FILES) {
-                SecretFiles.writeSecret(createParent(directory.resolve(file)), "secret ");
+        for (Method method : ProcessIsolationTest.class.getDeclaredMethods()) {
+            if (method.isAnnotationPresent(Test.class) && !method.isAnnotationPresent(Tag.class)) {
+                ProcessIsolationTest test = new ProcessIsolationTest();
+                test.directory = Files.createDirectory(Path.of(arguments[0], method.getName()));
+                method.invoke(test);
             }
-            Files.createFile(directory.resolve("work/late-cluster/cluster.lock"));
-            Files.createFile(directory.resolve("work/continue"));
-            task.waitUntilNotReady();
-            task.stop();
-
-            assertThat(task.waitForOutput()).isEqualTo("model ".repeat(MODEL_FILES.size() + 1) + "tmp");
-            assertThat(directory.resolve("work/output")).hasContent("written");
-            assertThat(directory.resolve("environment/new")).doesNotExist();
         }
     }
 
-    private static Path createParent(Path file) throws IOException {
-        Files.createDirectories(file.getParent());
-        return file;
+    private static Map<String, ?> createModel(Map<String, String> environment, String... arguments) {
+        return Map.of(
+                "command",
+                Stream.concat(createShellCommand(RUN_PARAMETERS).stream(), Stream.of(arguments))
+                        .toList(),
+                "environment",
+                environment);
     }
 
-    private static void runCommand(String... command) throws Exception {
+    private ProcessWorker createWorker(Map<String, ?> settings, Map<String, String> environment) throws IOException {
+        Map<String, Object> config = new HashMap<>(settings);
+        config.put("models", Map.of("*", createModel(environment)));
+        return new ProcessWorker(directory, config);
+    }
+
+    private String runScript(ProcessWorker worker, String script) throws InterruptedException {
+        return startScript(worker, script).waitForOutput();
+    }
+
+    private ProcessWorker.Task startScript(ProcessWorker worker, String script) {
+        return startScript(worker, "model", script);
+    }
+
+    /** {@code script} has no double quote or backslash. Its output becomes the checkpoint, and descriptor 3 takes reports. */
+    private ProcessWorker.Task startScript(ProcessWorker worker, String model, String script) {
+        return worker.startTask(
+                model,
+                "exec 3>&1; start=$PWD; cd %s; echo edgebid:checkpoint $(%s)".formatted(directory, script),
+                60_000);
+    }
+
+    /** Each file contains its name, and only its owner can read it. */
+    private void writeFiles(String... names) throws IOException {
+        for (String name : names) {
+            SecretFiles.writeSecret(createParent(name), name + "\n");
+            if (name.contains("/lib/")) {
+                Files.setPosixFilePermissions(directory.resolve(name), PosixFilePermissions.fromString("rw-r--r--"));
+            }
+        }
+    }
+
+    private void writeProgram(String name, String text) throws IOException {
+        Files.setPosixFilePermissions(
+                Files.writeString(createParent(name), text + "\n"), PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+
+    private void createLink(String name, String target) throws IOException {
+        Files.deleteIfExists(createParent(name));
+        Files.createSymbolicLink(directory.resolve(name), Path.of(target));
+    }
+
+    private void replaceDirectory(String name) throws IOException {
+        Files.move(directory.resolve(name), directory.resolve(name + ".old"));
+        writeFiles(name + "/key");
+    }
+
+    private Path createParent(String name) throws IOException {
+        Files.createDirectories(directory.resolve(name).getParent());
+        return directory.resolve(name);
+    }
+
+    private static List<String> runCommand(String... command) throws Exception {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> output = process.inputReader().lines().toList();
         assertThat(process.waitFor()).as("%s", output).isZero();
+        return output;
     }
 }

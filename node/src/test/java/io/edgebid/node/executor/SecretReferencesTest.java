@@ -3,6 +3,7 @@ package io.edgebid.node.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgebid.api.json.Json;
 import io.edgebid.node.config.SecretFiles;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,29 @@ class SecretReferencesTest {
         assertThat(url).isEqualTo("rtsp://admin:hunter2@camera");
         assertThat(secrets.redactSecrets("cannot open " + url))
                 .isEqualTo("cannot open rtsp://admin:{secret:gate}@camera");
+    }
+
+    @Test
+    void redactsEachLineOfAValueAlsoInTheProcessInput() throws Exception {
+        SecretFiles.writeSecret(
+                directory.resolve("key"), "{\r\n  \"id\": \"hunter2\",\r\n\r\n  hunter\r\n  hunter22\r\n}");
+        SecretReferences secrets = new SecretReferences(directory);
+
+        String value = secrets.resolveReferences("{secret:key}");
+
+        assertThat(value.lines().map(secrets::redactSecrets).map(String::strip))
+                .containsExactly("{", "{secret:key}", "", "{secret:key}", "{secret:key}", "}");
+        assertThat(secrets.redactSecrets(Json.toText(value))).doesNotContain("hunter");
+    }
+
+    @Test
+    void redactsAValueWhoseEndWasCutOff() throws Exception {
+        SecretFiles.writeSecret(directory.resolve("key"), "0123456789".repeat(1000));
+        SecretReferences secrets = new SecretReferences(directory);
+
+        String line = secrets.resolveReferences("token {secret:key}").substring(0, 8192);
+
+        assertThat(secrets.redactSecrets(line)).isEqualTo("token {secret:key}");
     }
 
     @Test

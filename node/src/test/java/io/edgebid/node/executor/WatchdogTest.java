@@ -6,7 +6,6 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.testing.Prerequisites;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,7 @@ class WatchdogTest {
     @Test
     void survivesAStartThatTakesLongerThanALease() throws Exception {
         List<Long> earlierPids = listWatchdogPids(List.of());
-        try (Watchdog watchdog = new Watchdog(new TreeMap<>())) {
+        try (Watchdog watchdog = new Watchdog()) {
             FutureTask<Long> creatorPid = new FutureTask<>(watchdog::armTimer);
             Thread.ofPlatform().start(creatorPid);
             while (listWatchdogPids(earlierPids).isEmpty() && !creatorPid.isDone()) {

@@ -1,0 +1,50 @@
+package io.edgebid.node.executor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A path with its symbolic links resolved.
+ *
+ * @param realPath need not exist
+ * @param targetsByLink the links on the way, by their real locations
+ */
+record ResolvedPath(Path realPath, Map<Path, Path> targetsByLink) {
+    /** As the kernel's limit. */
+    private static final int MAX_LINK_COUNT = 40;
+
+    /** Returns nothing if the absolute {@code path} has a loop, or a link within {@code untrustedDirectories}. */
+    static Optional<ResolvedPath> resolve(Path path, Collection<Path> untrustedDirectories) throws IOException {
+        Map<Path, Path> targetsByLink = new LinkedHashMap<>();
+        Deque<Path> names = new ArrayDeque<>();
+        path.forEach(names::add);
+        Path current = Path.of("/");
+        for (int linkCount = 0; !names.isEmpty(); ) {
+            Path next = current.resolve(names.pop()).normalize();
+            if (!Files.isSymbolicLink(next)) {
+                current = next;
+            } else if (++linkCount > MAX_LINK_COUNT || isWithin(next, untrustedDirectories)) {
+                return Optional.empty();
+            } else {
+                Path target = Files.readSymbolicLink(next);
+                targetsByLink.put(next, target);
+                for (int index = target.getNameCount() - 1; index >= 0; index--) {
+                    names.push(target.getName(index));
+                }
+                current = target.isAbsolute() ? Path.of("/") : current;
+            }
+        }
+        return Optional.of(new ResolvedPath(current, targetsByLink));
+    }
+
+    static boolean isWithin(Path path, Collection<Path> directories) {
+        return directories.stream().anyMatch(path::startsWith);
+    }
+}
