@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to a submission or an offload. The components from {@code started} to {@code rttMs} are present when
  * placed; {@code reason} and {@code candidates} when refused; {@code detail} when unknown.
  *
- * @param delay why the task has not started yet; null if it has
+ * @param delay {@link #DELAY_PREPARING} or {@link #DELAY_FAULT}; null if the task has started
  * @param fencingToken null if the task has not started yet
  * @param endpoint where the task will accept its stream once ready; only for a started process
  * @param reason a lower-case code such as {@code no_capacity}
@@ -30,6 +30,9 @@ public record PlacementAnswer(
         @Nullable String detail) {
     /** The origin completes the move when the fault ends, at {@code site} or at another. */
     public static final String DELAY_FAULT = "fault";
+
+    /** {@code site} has committed the capacity. The task is still stopping at its source, or its checkpoint travelling. */
+    public static final String DELAY_PREPARING = "preparing";
 
     /**
      * Why one site could not take the task.
@@ -70,23 +73,11 @@ public record PlacementAnswer(
                 null);
     }
 
-    /** Creates the answer for a task whose start a fault delays. */
-    public static PlacementAnswer createDelayed(String id, String site, int machine, double rttMs, int roundCount) {
+    /** Creates the answer for a task that has not started yet. */
+    public static PlacementAnswer createDelayed(
+            String id, String delay, String site, int machine, double rttMs, int roundCount) {
         return new PlacementAnswer(
-                id,
-                Outcome.PLACED,
-                false,
-                DELAY_FAULT,
-                site,
-                machine,
-                null,
-                null,
-                rttMs,
-                roundCount,
-                null,
-                null,
-                null,
-                null);
+                id, Outcome.PLACED, false, delay, site, machine, null, null, rttMs, roundCount, null, null, null, null);
     }
 
     public static PlacementAnswer createRefused(

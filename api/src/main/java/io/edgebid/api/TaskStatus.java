@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready it can produce results now
  * @param notReadyReason null if it is ready, has ended, or is loading as usual
  * @param hostUnreachableSince RFC 3339; null unless the origin has lost contact with {@code site}
- * @param delay {@link PlacementAnswer#DELAY_FAULT} while a fault delays {@code delayedMove}
+ * @param delay why {@code delayedMove} has not started, as in {@link PlacementAnswer}
  * @param delayedMove the acknowledged {@code submission}, {@code offload} or {@code recall} that has not started yet
  * @param endpoint where its process accepts its stream, while it runs
  * @param failureCount its consecutive failed executions, at any site

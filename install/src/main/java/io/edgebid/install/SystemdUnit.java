@@ -38,7 +38,8 @@ final class SystemdUnit {
                 RestartSec=2
                 # Only the node gets SIGTERM: it stops its tasks and saves their checkpoints.
                 KillMode=mixed
-                TimeoutStopSec=15
+                # The node ends its own stop within stop_timeout_ms, at most 300 s, plus 30 s.
+                TimeoutStopSec=340
                 SuccessExitStatus=143
                 # A task that the kernel kills for memory must not stop the service. Tasks raise their own score.
                 OOMPolicy=continue

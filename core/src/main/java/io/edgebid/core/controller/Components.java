@@ -20,6 +20,7 @@ import io.edgebid.core.origin.EventRecorder;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.RequestTable;
+import io.edgebid.core.origin.RequestTimer;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.Prober;
@@ -54,6 +55,7 @@ final class Components {
     final EventQueries eventQueries;
     final Origin origin;
     final MoveCoordinator moves;
+    final RequestTimer requestTimer;
     final MovePlanner planner;
     final ReleaseRelay releaseRelay;
     final Evictions evictions;
@@ -91,9 +93,10 @@ final class Components {
         eventQueries = new EventQueries(context, eventWriter, requests);
         origin = new Origin(context, peers, grantor, requests, events);
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
+        requestTimer = new RequestTimer(context, peers, requests, moves, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(context, peers, moves);
-        evictions = new Evictions(context, peers, planner);
+        evictions = new Evictions(context, peers, planner, supervisor);
         shedder = new Shedder(context, capacity, moves, evictions);
         roomMaker = new RoomMaker(context, capacity, moves, evictions);
         returns = new ReturnPlanner(context, capacity, shedding, moves, planner);

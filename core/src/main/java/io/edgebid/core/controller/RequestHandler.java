@@ -28,8 +28,6 @@ final class RequestHandler {
     private static final long REMOVAL_SILENCE = Timing.fromMillis(7000);
 
     private static final long CANCEL_POLL_INTERVAL = Timing.fromMillis(5);
-    /** Lets the task of a request that arrives late, as after a failover, start too. */
-    private static final long MIN_START_TIMEOUT = Timing.fromMillis(200);
 
     private final LeaderContext context;
     private final Components components;
@@ -108,22 +106,9 @@ final class RequestHandler {
     private void executePlacement(
             RequestTable.Caller caller, ClientRequest request, String taskId, Consumer<OpenRequest> operation) {
         OpenRequest open = executeOnce(caller, request, operation);
-        if (!requests.isOpen(open)) {
-            return;
+        if (requests.isOpen(open)) {
+            components.requestTimer.startTimer(taskId, open, getFirstSentNanos(request));
         }
-        long firstSentNanos = getFirstSentNanos(request);
-        // After a failover a younger copy may have opened the request, and this one's deadline is earlier.
-        context.scheduleAt(
-                firstSentNanos + Timing.SUSPENSION_DEADLINE, () -> components.moves.refuseOverdue(taskId, open));
-        // A failover during the handover is itself evidence of a fault.
-        long deadlineNanos =
-                firstSentNanos + (requests.isInherited(open) ? Timing.FAULTY_START_DEADLINE : Timing.START_DEADLINE);
-        context.scheduleAt(
-                Math.clamp(
-                        context.getNowNanos() + MIN_START_TIMEOUT,
-                        firstSentNanos + Timing.FAULTY_START_DEADLINE,
-                        deadlineNanos),
-                () -> components.origin.answerUnstarted(taskId, open, deadlineNanos));
     }
 
     private void submit(ClientRequest request, OpenRequest open, long firstSentNanos) {

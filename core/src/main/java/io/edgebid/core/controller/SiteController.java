@@ -217,13 +217,8 @@ public final class SiteController {
             case BID -> components.manager.handleBid(site, message.getBid());
             case DECLINE -> components.manager.handleDecline(site, message.getDecline());
             case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
-            case CONFIRM -> {
-                if (message.getConfirm().hasLease()) {
-                    components.supervisor.handleLeaseGrant(
-                            site, message.getConfirm().getLease());
-                }
-                components.host.handleConfirm(site, message.getConfirm());
-            }
+            case PREPARE -> components.host.handlePrepare(site, message.getPrepare());
+            case CONFIRM -> components.host.handleConfirm(site, message.getConfirm());
             case SUSPEND -> components.host.handleSuspend(site, message.getSuspend());
             case RELEASE -> {
                 Release release = message.getRelease();

@@ -33,6 +33,7 @@ import io.edgebid.core.proto.WorkerReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Makes the workers run what the ledger has confirmed, and tells the origins.
@@ -195,11 +196,21 @@ public final class ExecutionSupervisor {
         return executions.isSuspending(reservation) || relocations.isHolding(reservation);
     }
 
+    /** Lists the tasks that are stopping because their origins move them. */
+    public List<Reservation> listSuspending() {
+        return executions.listSuspendingIds().stream()
+                .flatMap(executionId -> Stream.ofNullable(reservations.findByExecutionId(executionId)))
+                .toList();
+    }
+
     void suspend(Reservation reservation) {
         if (reservation.getExecutionId() == 0) {
             update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
         } else if (executions.startSuspension(reservation)) {
             instructWorker(reservation);
+        } else {
+            // The stop is slow, and an origin without a reply would take this site for silent.
+            reportStatus(reservation);
         }
     }
 

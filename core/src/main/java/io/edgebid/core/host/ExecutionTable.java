@@ -4,7 +4,8 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ final class ExecutionTable {
 
     private final Map<Long, ExecutionProgress> progressById = new HashMap<>();
     /** A later leader restarts what it finds stopped, and the origin asks again if it still needs to. */
-    private final Set<Long> suspendingIds = new HashSet<>();
+    private final Set<Long> suspendingIds = new LinkedHashSet<>();
 
     ExecutionTable(LeaderContext context) {
         this.firstOwnId = context.generateId();
@@ -47,6 +48,10 @@ final class ExecutionTable {
 
     boolean isSuspending(Reservation reservation) {
         return suspendingIds.contains(reservation.getExecutionId());
+    }
+
+    List<Long> listSuspendingIds() {
+        return List.copyOf(suspendingIds);
     }
 
     void removeExecution(Reservation reservation) {

@@ -6,6 +6,7 @@ import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Prepare;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Suspend;
@@ -33,7 +34,27 @@ public final class Host {
         return !completed.isEmpty();
     }
 
+    /** The capacity then stays committed, and is listed in each lease renewal, until the origin confirms or releases it. */
+    public void handlePrepare(String origin, Prepare prepare) {
+        if (prepare.hasLease()) {
+            supervisor.handleLeaseGrant(origin, prepare.getLease());
+        }
+        Reservation reservation = reservations.findByAttempt(origin, prepare.getAttempt());
+        if (reservation == null) {
+            context.sendGone(origin, prepare.getAttempt());
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_AWARDED) {
+            supervisor.update(reservation.toBuilder()
+                    .setState(ReservationState.RESERVATION_STATE_SUSPENDED)
+                    .setGenerationId(prepare.getLease().getLease().getGenerationId()));
+        } else {
+            supervisor.reportStatus(reservation);
+        }
+    }
+
     public void handleConfirm(String origin, Confirm confirm) {
+        if (confirm.hasLease()) {
+            supervisor.handleLeaseGrant(origin, confirm.getLease());
+        }
         Reservation reservation = reservations.findByAttempt(origin, confirm.getAttempt());
         if (reservation == null) {
             context.sendGone(origin, confirm.getAttempt());

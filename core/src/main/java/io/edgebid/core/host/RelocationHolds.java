@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
@@ -11,8 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Secures capacity for tasks that move between this site's machines. Each is an ordinary hold, so one that a failover
- * or a stuck execution leaves unused expires.
+ * Secures capacity for tasks that move between this site's machines. Each is an ordinary hold, which is committed if
+ * the stop is slow. No task's record names it, so a later leader releases it like any obsolete attempt.
  */
 final class RelocationHolds {
     private final LeaderContext context;
@@ -33,6 +34,11 @@ final class RelocationHolds {
                         .setMachine(machine)
                         .setCause(MoveCause.MOVE_CAUSE_DRAIN));
         holdIdsByExecutionId.put(running.getExecutionId(), hold.getHoldId());
+        context.schedule(Timing.PREPARATION_DEADLINE, () -> {
+            if (findHold(hold.getHoldId()) != null) {
+                context.writeReservation(hold.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
+            }
+        });
     }
 
     boolean isHolding(Reservation running) {

@@ -38,6 +38,7 @@ public final class TaskTable {
     private final NavigableSet<String> sortedIds = new TreeSet<>();
 
     private final GroupIndex<String, String, TaskRecord> byHost = new GroupIndex<>();
+    private final GroupIndex<String, String, TaskRecord> byWinner = new GroupIndex<>();
     private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
     private final Map<String, Long> moveNanos = new HashMap<>();
 
@@ -94,6 +95,11 @@ public final class TaskTable {
 
     public List<TaskRecord> listPlacedAt(String host) {
         return byHost.listRows(host);
+    }
+
+    /** Lists the tasks that will move to {@code site} once they have stopped. */
+    public List<TaskRecord> listPreparingAt(String site) {
+        return byWinner.listRows(site);
     }
 
     /** Returns the tasks placed at any other site than {@code site}. The table must not change during the stream. */
@@ -192,6 +198,9 @@ public final class TaskTable {
                         || !task.getPlacement().getSite().equals(siteId))) {
             moveNanos.put(taskId, lastMoveNanos);
         }
+        if (task.hasPreparation()) {
+            byWinner.put(task.getPreparation().getWinner().getSite(), taskId, task);
+        }
         if (task.hasPlacement()) {
             byHost.put(task.getPlacement().getSite(), taskId, task);
             minLimitMsByHost.merge(task.getPlacement().getSite(), task.getSpec().getLatencyLimitMs(), Math::min);
@@ -226,6 +235,7 @@ public final class TaskTable {
         byId.putAll(source.byId);
         sortedIds.addAll(source.sortedIds);
         byHost.copyRowsFrom(source.byHost);
+        byWinner.copyRowsFrom(source.byWinner);
         pending.putAll(source.pending);
         released.copyRowsFrom(source.released);
         moveNanos.putAll(source.moveNanos);
@@ -260,6 +270,9 @@ public final class TaskTable {
     private void removeFromIndexes(TaskRecord task) {
         String taskId = task.getSpec().getId();
         byHost.remove(task.getPlacement().getSite(), taskId);
+        if (task.hasPreparation()) {
+            byWinner.remove(task.getPreparation().getWinner().getSite(), taskId);
+        }
         pending.remove(taskId);
         moveNanos.remove(taskId);
         sizeBytes -= task.getSerializedSize();

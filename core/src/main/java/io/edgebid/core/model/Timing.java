@@ -2,17 +2,30 @@ package io.edgebid.core.model;
 
 /** The durations that the promises depend on, in nanoseconds. */
 public final class Timing {
-    /** Age of a request at which negotiation ends. The rest of the 2 s leaves room for one failover. */
-    public static final long DECISION_DEADLINE = fromMillis(1200);
-    /** Age of a request at which the origin stops waiting for the source to suspend the task. */
-    public static final long SUSPENSION_DEADLINE = fromMillis(1300);
-    /** Age of a request at which a placed task that a fault keeps from starting is answered as not started. */
-    public static final long FAULTY_START_DEADLINE = fromMillis(1400);
-    /** The same, with no evidence of a fault. */
-    public static final long START_DEADLINE = fromMillis(1800);
-    /** Age of a request at which the node that received it stops waiting for the leader. */
-    public static final long ANSWER_DEADLINE = fromMillis(1870);
-    /** The same if no leader has been heard for this long. The rest of the 2 s absorbs garbage collection pauses. */
+    /** Every request is answered within this time. Each deadline below is an age of the request, derived from it. */
+    private static final long REQUEST_TIMEOUT = fromMillis(2000);
+    /** For the gateway's tick and a garbage collection. */
+    private static final long GATEWAY_BUDGET = fromMillis(130);
+    /** For a paced commit, and a stall of 200 ms at a leader whose timers already run late. */
+    private static final long COMMIT_BUDGET = fromMillis(270);
+    /** For an election and the new leader's first commit. */
+    private static final long FAILOVER_BUDGET = fromMillis(470);
+    /** For a round trip with a commit at each end, on a busy processor. */
+    private static final long HANDOVER_BUDGET = fromMillis(400);
+
+    /** The node that received the request stops waiting for the leader: 1.87 s. */
+    public static final long ANSWER_DEADLINE = REQUEST_TIMEOUT - GATEWAY_BUDGET;
+    /** A placed task is answered as not started: 1.6 s. */
+    public static final long START_DEADLINE = ANSWER_DEADLINE - COMMIT_BUDGET;
+    /** The same with evidence of a fault: 1.4 s. */
+    public static final long FAULTY_START_DEADLINE = ANSWER_DEADLINE - FAILOVER_BUDGET;
+    /** Negotiation ends: 1.2 s. */
+    public static final long DECISION_DEADLINE = START_DEADLINE - HANDOVER_BUDGET;
+    /** A move whose task has not been suspended is prepared or refused: 1.3 s. */
+    public static final long SUSPENSION_DEADLINE = DECISION_DEADLINE + HANDOVER_BUDGET / 4;
+    /** The winner of a task that is slow to stop is asked to commit the capacity: 1 s. */
+    public static final long PREPARATION_DEADLINE = FAULTY_START_DEADLINE - HANDOVER_BUDGET;
+    /** Replaces ANSWER_DEADLINE if no leader has been heard for this long. The rest of the 2 s absorbs garbage collection pauses. */
     public static final long LEADERLESS_ANSWER_DEADLINE = fromMillis(1600);
 
     public static final long HOLD_TIMEOUT = fromMillis(2200);

@@ -12,9 +12,11 @@ import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
+import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -62,19 +64,15 @@ public final class EventRecorder {
         }
     }
 
-    /** Records the refusal of a request whose hold expired after the placement was decided. */
-    void recordExpiredPlacement(TaskRecord task) {
-        long startNanos = moveStartNanosByTaskId.getOrDefault(task.getSpec().getId(), context.getStartNanos());
-        recordRefusal(
-                new MoveDecision(
-                        task.toBuilder().setPlacement(task.getSource()).build(),
-                        task.getPlacement().getCause(),
-                        /* requested= */ true,
-                        startNanos,
-                        null),
-                RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED,
-                List.of());
-        moveStartNanosByTaskId.remove(task.getSpec().getId());
+    /** Records the refusal of a request whose winner was lost after the move was decided. */
+    void recordLateRefusal(TaskSpec spec, OpenRequest request, MoveCause cause, RefusalReason reason) {
+        long startNanos = moveStartNanosByTaskId.getOrDefault(spec.getId(), context.getStartNanos());
+        TaskRecord before = TaskRecord.newBuilder()
+                .setSpec(spec)
+                .setPlacement(Placement.newBuilder().setSite(request.getSourceSite()))
+                .build();
+        recordRefusal(new MoveDecision(before, cause, /* requested= */ true, startNanos, null), reason, List.of());
+        moveStartNanosByTaskId.remove(spec.getId());
     }
 
     void recordResumption(TaskRecord task, Placement placement) {

@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Confirm;
+import io.edgebid.core.proto.LeaseGrant;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.Prepare;
 import io.edgebid.core.proto.RelayedRelease;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
@@ -15,7 +20,7 @@ import io.edgebid.core.proto.TaskRecord;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Sends each host the confirm, suspend or release that a task's record calls for, until the host has replied. */
+/** Sends each host the prepare, confirm, suspend or release that a task's record calls for, until the host has replied. */
 final class HostInstructor {
     private static final long RESEND_SLACK = Timing.fromMillis(150);
 
@@ -32,8 +37,8 @@ final class HostInstructor {
 
     /** Returns whether the task is active at a host that owes no reply about it. Only such a task can move. */
     boolean isSettled(TaskRecord task) {
-        return task.getPlacement().getConfirmed()
-                && !task.hasRequest()
+        return task.hasPlacement()
+                && MoveState.of(task) instanceof MoveState.Done
                 && !TaskTable.hasEnded(task)
                 && !leases.isRevoked(task.getPlacement().getSite());
     }
@@ -52,11 +57,21 @@ final class HostInstructor {
                                     .setAttempt(Placements.toAttempt(taskId, task.getPlacement()))
                                     .setAcknowledgementRequired(true)));
             relayRelease(task);
-        } else if (leases.isRevoked(host)) {
-            // A host that comes back can hand its tasks over without the wait, or the witnesses.
-            context.send(host, Placements.createSuspend(task));
-        } else {
+        } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner) && !leases.isRevoked(host)) {
+            if (Checkpoints.hasBlob(task.getCheckpoint())
+                    && !winner.getPrepared()
+                    && !winner.getConfirmed()
+                    && !context.isLocal(host)) {
+                // The confirm takes effect only once the checkpoint has arrived, which may outlast the hold.
+                sendPrepare(task, winner);
+            }
             sendConfirm(task);
+        } else {
+            // A revoked host that comes back can hand its tasks over without the wait, or the witnesses.
+            context.send(host, Placements.createSuspend(task));
+            if (MoveState.of(task) instanceof MoveState.Preparing(Placement winner)) {
+                sendPrepare(task, winner);
+            }
         }
         if (taskIdsAwaitingResend.add(taskId)) {
             context.schedule(
@@ -81,10 +96,45 @@ final class HostInstructor {
         context.send(host, SiteMessage.newBuilder().setConfirm(confirm));
     }
 
+    /** Frees the capacity of an attempt that cannot be running. */
+    void sendRelease(String taskId, Placement placement) {
+        context.send(placement.getSite(), Placements.createRelease(Placements.toAttempt(taskId, placement)));
+    }
+
+    /** Returns whether another site's reply is overdue. */
+    boolean isSilent(String site) {
+        return !context.isLocal(site) && peers.isSilent(peers.getPeer(site));
+    }
+
+    private void sendPrepare(TaskRecord task, Placement winner) {
+        String host = winner.getSite();
+        Attempt attempt = Placements.toAttempt(task.getSpec().getId(), winner);
+        Prepare.Builder prepare = Prepare.newBuilder().setAttempt(attempt);
+        if (context.isLocal(host)) {
+            context.send(host, SiteMessage.newBuilder().setPrepare(prepare));
+            return;
+        }
+        LeaseGrant grant = leases.createGrant(host);
+        if (grant == null) {
+            return;
+        }
+        if (peers.getPeer(host).hasFormat(3)) {
+            context.send(host, SiteMessage.newBuilder().setPrepare(prepare.setLease(grant)));
+        } else if (task.hasPreparation()) {
+            // Release 0.2.0 reaches the same state by these three, since it starts nothing that names no lease.
+            context.send(host, SiteMessage.newBuilder().setLeaseGrant(grant));
+            context.send(
+                    host,
+                    SiteMessage.newBuilder()
+                            .setConfirm(Confirm.newBuilder().setAttempt(attempt).setEpoch(task.getEpoch())));
+            context.send(host, Placements.createSuspend(attempt, task.getEpoch()));
+        }
+    }
+
     /** The witnesses keep a task running while the link to its host is down, so they must also be able to stop it. */
     private void relayRelease(TaskRecord task) {
         String host = task.getPlacement().getSite();
-        if (context.isLocal(host) || !peers.isSilent(peers.getPeer(host))) {
+        if (!isSilent(host)) {
             return;
         }
         RelayedRelease.Builder release = RelayedRelease.newBuilder()

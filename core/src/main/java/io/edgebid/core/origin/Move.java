@@ -1,17 +1,18 @@
 package io.edgebid.core.origin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.OpenRequest;
-import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One task's way from a request to the decision. It lives only in the leader's memory. */
+/** One task's way from a request to the decision, after which its record has the {@link MoveState}. */
 public final class Move {
     final Demand demand;
     final TaskSpec spec;
@@ -25,10 +26,7 @@ public final class Move {
     @Nullable
     NegotiationResult result;
 
-    @Nullable
-    Placement winner;
-
-    boolean closed;
+    private MoveState state = new MoveState.Queued();
 
     /** Why the origin itself last declined the task; null if it did not. */
     @Nullable
@@ -47,7 +45,30 @@ public final class Move {
 
     /** Returns whether the move was placed or refused. */
     public boolean isClosed() {
-        return closed;
+        return state.isDecided();
+    }
+
+    MoveState getState() {
+        return state;
+    }
+
+    void setState(MoveState next) {
+        if (!state.canChangeTo(next)) {
+            throw new IllegalStateException(
+                    "the move of task %s cannot change from %s to %s".formatted(spec.getId(), state, next));
+        }
+        state = next;
+    }
+
+    /** Returns the request as the task's record keeps it, or null if no client asked for the move. */
+    @Nullable
+    OpenRequest describeRequest() {
+        return request == null
+                ? null
+                : request.toBuilder()
+                        .setRoundCount(getRoundCount())
+                        .setSourceSite(requireNonNullElse(demand.sourceSite(), ""))
+                        .build();
     }
 
     int getRoundCount() {

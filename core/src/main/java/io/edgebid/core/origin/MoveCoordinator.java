@@ -13,6 +13,12 @@ import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.Manager;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.negotiation.Refusals;
+import io.edgebid.core.origin.MoveState.AwaitingCapacity;
+import io.edgebid.core.origin.MoveState.Done;
+import io.edgebid.core.origin.MoveState.Negotiating;
+import io.edgebid.core.origin.MoveState.Preparing;
+import io.edgebid.core.origin.MoveState.Starting;
+import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -31,14 +37,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a task from a request up to the decision: finds a site, then suspends the task where it runs. Nothing here is
- * durable, so until {@link Origin#place} the origin can refuse without hearing from anyone.
+ * Takes a task from a request up to the decision: finds a site, then suspends the task where it runs. These are the
+ * undecided {@linkplain MoveState states}: nothing here is durable, so it can refuse without hearing from anyone.
  */
 public final class MoveCoordinator {
     private static final int MAX_MOVE_COUNT = 10_000;
     private static final long SUSPEND_RETRY_INTERVAL = Timing.fromMillis(200);
+    /** A stop that began late gets this long first, so that a busy origin's ordinary moves are not prepared. */
+    private static final long MIN_STOP_TIMEOUT = Timing.fromMillis(300);
 
     private final LeaderContext context;
     private final Manager manager;
@@ -97,7 +106,7 @@ public final class MoveCoordinator {
         Move unrequested = movesByTaskId.get(task.getSpec().getId());
         if (unrequested != null
                 && unrequested.request == null
-                && unrequested.winner == null
+                && !(unrequested.getState() instanceof Suspending)
                 && (Demand.isBackground(unrequested.demand.cause()) || (task.hasOwedMove() && task.hasPlacement()))) {
             refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
@@ -118,12 +127,13 @@ public final class MoveCoordinator {
         }
     }
 
-    /** Refuses the request unless it has been decided. */
-    public void refuseOverdue(String taskId, OpenRequest request) {
+    /** Prepares or refuses the request's move, unless that has been decided. */
+    void decideOverdue(String taskId, OpenRequest request) {
         Move move = movesByTaskId.get(taskId);
         if (move != null
                 && move.request != null
-                && move.request.getIdempotencyKey().equals(request.getIdempotencyKey())) {
+                && move.request.getIdempotencyKey().equals(request.getIdempotencyKey())
+                && !tryPrepare(move)) {
             refuse(move, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, List.of());
         }
     }
@@ -139,16 +149,18 @@ public final class MoveCoordinator {
     /** Returns whether the status completed a move. */
     private boolean handleSuspension(String site, PlacementStatus status) {
         Move move = movesByTaskId.get(status.getAttempt().getTaskId());
-        if (move == null || move.winner == null || status.getPhase() != PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
+        if (move == null
+                || !(move.getState() instanceof Suspending(Placement winner, long _))
+                || status.getPhase() != PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             return false;
         }
         TaskRecord task = getTask(move);
         if (!Placements.matches(task.getPlacement(), site, status.getAttempt())
                 || status.getEpoch() != task.getEpoch()
-                || !validate(move, task, move.winner)) {
+                || !validate(move, task, winner)) {
             return false;
         }
-        place(move, task.toBuilder().setCheckpoint(status.getCheckpoint()), move.winner);
+        place(move, task.toBuilder().setCheckpoint(status.getCheckpoint()), winner);
         return true;
     }
 
@@ -248,6 +260,7 @@ public final class MoveCoordinator {
     }
 
     private void findSite(Move move, boolean admitted) {
+        move.setState(new Negotiating());
         String siteId = context.getSiteId();
         if (siteId.equals(move.demand.targetSite())) {
             if (!placeLocally(move)) {
@@ -272,82 +285,137 @@ public final class MoveCoordinator {
     private void handleResult(Move move, NegotiationResult result) {
         move.result = result;
         if (result instanceof NegotiationResult.Awarded awarded) {
-            if (move.closed) {
-                releaseHold(move, awarded.placement());
+            if (move.isClosed()) {
+                origin.releaseHold(move.spec.getId(), awarded.placement());
             } else {
                 handOver(move, awarded.placement());
             }
-        } else {
+        } else if (!move.isClosed()) {
             handleNoWinner(move);
         }
     }
 
     private void handleNoWinner(Move move) {
         if (move.demand.sourceSite() == null && move.demand.allowsSite(context.getSite())) {
+            move.setState(new AwaitingCapacity());
             unplacedMoves.add(move);
         } else {
             refuseUnplaced(move);
         }
     }
 
-    /** Places the task if it runs nowhere, and otherwise asks its host to suspend it until that host reports. */
-    private void handOver(Move move, Placement winner) {
-        move.winner = winner;
+    /** Places the task if it runs nowhere, and otherwise asks its host to suspend it. */
+    private void handOver(Move move, Placement awarded) {
+        Placement winner = awarded.toBuilder().setCause(move.demand.cause()).build();
         TaskRecord task = getTask(move);
-        if (move.closed || !validate(move, task, winner)) {
-            return;
-        }
-        if (task.hasPlacement()) {
+        RefusalReason reason = context.getAge(move.startNanos) >= Timing.SUSPENSION_DEADLINE
+                ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
+                : findRefusalReason(task, winner);
+        if (reason != null) {
+            origin.releaseHold(move.spec.getId(), winner);
+            refuse(move, reason, List.of());
+        } else if (task.hasPlacement()) {
+            Suspending suspending = new Suspending(
+                    winner,
+                    Math.max(move.startNanos + Timing.PREPARATION_DEADLINE, context.getNowNanos() + MIN_STOP_TIMEOUT));
+            move.setState(suspending);
             context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
-            context.schedule(SUSPEND_RETRY_INTERVAL, () -> handOver(move, winner));
+            context.schedule(SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
         } else {
             place(move, task.toBuilder(), winner);
         }
     }
 
+    /** Repeats the suspend until the host has reported, or the move is prepared or overdue. */
+    private void reviewSuspension(Move move) {
+        if (!(move.getState() instanceof Suspending(Placement winner, long prepareNanos))) {
+            return;
+        }
+        TaskRecord task = getTask(move);
+        long nowNanos = context.getNowNanos();
+        long overdueNanos = move.startNanos + Timing.SUSPENSION_DEADLINE;
+        long dueNanos = Math.min(prepareNanos, overdueNanos);
+        if (!validate(move, task, winner) || (nowNanos >= dueNanos && tryPrepare(move))) {
+            return;
+        }
+        if (!task.hasPlacement()) {
+            place(move, task.toBuilder(), winner);
+            return;
+        }
+        if (nowNanos >= overdueNanos) {
+            refuse(move, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, List.of());
+            return;
+        }
+        // A message to this site cannot be lost.
+        if (!context.isLocal(task.getPlacement().getSite())) {
+            context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
+        }
+        context.scheduleAt(
+                Math.min(nowNanos + SUSPEND_RETRY_INTERVAL, nowNanos < dueNanos ? dueNanos : overdueNanos),
+                () -> reviewSuspension(move));
+    }
+
+    /** Returns whether the move was waiting for a stop, and is now decided. After a pause of this leader it is too late. */
+    private boolean tryPrepare(Move move) {
+        TaskRecord task = getTask(move);
+        if (!(move.getState() instanceof Suspending(Placement winner, long _))
+                || context.getAge(move.startNanos) >= Timing.START_DEADLINE
+                || !origin.isSettled(task)
+                || findRefusalReason(task, winner) != null
+                || !origin.getPreparations().canPrepare(task)) {
+            return false;
+        }
+        close(move, new Preparing(winner));
+        events.recordPlacement(describeDecision(move), winner);
+        origin.getPreparations().prepareWinner(task, winner, move.describeRequest());
+        return true;
+    }
+
     /** Returns whether the move can still go ahead, and refuses it if not. */
     private boolean validate(Move move, TaskRecord task, Placement winner) {
-        RefusalReason reason;
-        if (TaskTable.hasEnded(task)) {
-            reason = RefusalReason.REFUSAL_REASON_TASK_ENDED;
-        } else if (context.getAge(move.startNanos) >= Timing.SUSPENSION_DEADLINE
-                || leases.isRevoked(winner.getSite())) {
-            reason = RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
-        } else if (isOnSilentMachine(task)) {
-            reason = RefusalReason.REFUSAL_REASON_TASK_BUSY;
-        } else if (!origin.canForward(task, winner)) {
-            reason = RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
-        } else {
-            return true;
+        RefusalReason reason = findRefusalReason(task, winner);
+        if (reason != null) {
+            refuse(move, reason, List.of());
         }
-        refuse(move, reason, List.of());
-        return false;
+        return reason == null;
+    }
+
+    private @Nullable RefusalReason findRefusalReason(TaskRecord task, Placement winner) {
+        if (TaskTable.hasEnded(task)) {
+            return RefusalReason.REFUSAL_REASON_TASK_ENDED;
+        }
+        if (leases.isRevoked(winner.getSite())) {
+            return RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
+        }
+        if (isOnSilentMachine(task)) {
+            return RefusalReason.REFUSAL_REASON_TASK_BUSY;
+        }
+        return origin.canForward(task, winner) ? null : RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
     }
 
     private void place(Move move, TaskRecord.Builder task, Placement winner) {
-        close(move);
-        if (move.request != null) {
-            task.setRequest(move.request.toBuilder()
-                    .setRoundCount(move.getRoundCount())
-                    .setSourceSite(task.getPlacement().getSite()));
+        close(move, new Starting(winner));
+        OpenRequest request = move.describeRequest();
+        if (request != null) {
+            task.setRequest(request);
         }
         events.recordPlacement(describeDecision(move), winner);
-        origin.place(task, winner.toBuilder().setCause(move.demand.cause()).build());
+        origin.place(task, winner);
     }
 
     private void refuse(Move move, RefusalReason reason, List<CandidateView> otherSites) {
-        if (move.closed) {
+        if (move.isClosed()) {
             return;
         }
-        close(move);
+        if (move.getState() instanceof Suspending(Placement winner, long _)) {
+            origin.releaseHold(move.spec.getId(), winner);
+        }
+        close(move, new Done());
         List<CandidateView> candidates = new ArrayList<>(otherSites);
         if (move.localDecline != null) {
             candidates.addFirst(capacity.describeDecline(move.spec, move.localDecline));
         }
         events.recordRefusal(describeDecision(move), reason, candidates);
-        if (move.winner != null) {
-            releaseHold(move, move.winner);
-        }
         if (move.request != null) {
             requests.answer(move.request, Replies.createRefusal(move.spec, reason, move.getRoundCount(), candidates));
         }
@@ -358,13 +426,9 @@ public final class MoveCoordinator {
         return new MoveDecision(getTask(move), move.demand.cause(), move.request != null, move.startNanos, move.result);
     }
 
-    private void close(Move move) {
-        move.closed = true;
+    private void close(Move move, MoveState decided) {
+        move.setState(decided);
         movesByTaskId.remove(move.spec.getId(), move);
-    }
-
-    private void releaseHold(Move move, Placement winner) {
-        context.send(winner.getSite(), Placements.createRelease(Placements.toAttempt(move.spec.getId(), winner)));
     }
 
     private static boolean isHostUnreachable(TaskRecord task) {

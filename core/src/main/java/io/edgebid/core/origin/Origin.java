@@ -4,13 +4,10 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
-import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.OpenRequest;
-import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -27,20 +24,18 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The origin's side of the handover, from the decision on. It is the only writer of task records.
+ * The origin's side of the handover, from the decision on: it turns statuses and lease events into changes of {@link MoveState}.
  *
  * <p>The epoch advances only when the task is known not to run under the current one: its host has reported it
  * suspended, returned or gone, or that host's lease is over. This is what keeps a task at one site.
  */
 public final class Origin implements SiteLeaseGrantor.Listener {
-    private static final long START_POLL_INTERVAL = Timing.fromMillis(50);
-
     private final LeaderContext context;
-    private final PeerTable peers;
     private final SiteLeaseGrantor leases;
-    private final RequestTable requests;
     private final HostInstructor hosts;
     private final ForwardingUplink forwarding;
+    private final TaskWriter writer;
+    private final Preparations preparations;
     private final TaskTable tasks;
     private final EventRecorder events;
     private final Map<String, PlacementStatus> progressByTaskId = new HashMap<>();
@@ -52,15 +47,17 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             RequestTable requests,
             EventRecorder events) {
         this.context = context;
-        this.peers = peers;
         this.leases = leases;
-        this.requests = requests;
         this.events = events;
         this.hosts = new HostInstructor(context, peers, leases);
         this.forwarding = new ForwardingUplink(context);
+        this.writer = new TaskWriter(context, requests, events, forwarding);
+        this.preparations = new Preparations(context, leases, hosts, forwarding, writer);
         this.tasks = context.getLedger().getTasks();
         // Not left to start(), since a worker's report can complete a handover before that.
-        tasks.viewAll().stream().filter(TaskRecord::hasRequest).forEach(task -> requests.reopen(task.getRequest()));
+        tasks.viewAll().stream()
+                .filter(task -> task.hasRequest() || task.getPreparation().hasRequest())
+                .forEach(task -> requests.reopen(Placements.getOpenRequest(task)));
     }
 
     /** Resumes the handovers that the previous leader had decided. */
@@ -82,7 +79,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             if (context.isLocal(host)) {
                 updatePlacements(host, ReportedStatus::markUnobserved);
             } else {
-                onHostSilent(host, activeNanos == Timing.NEVER ? 0 : context.getAge(activeNanos));
+                markUnreachable(host, activeNanos == Timing.NEVER ? 0 : context.getAge(activeNanos));
             }
         }
         return true;
@@ -91,6 +88,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** Repeats what the host's previous leader left unanswered. */
     public void handleLeaderChange(String host) {
         tasks.listPlacedAt(host).forEach(hosts::instructHost);
+        tasks.listPreparingAt(host).forEach(hosts::instructHost);
     }
 
     /** Stores the failures and the checkpoint error in a status, before the status has any other effect. */
@@ -104,7 +102,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 && Placements.matches(task.getPlacement(), site, status.getAttempt())) {
             TaskRecord merged = ReportedStatus.mergeHistory(task, status, stale);
             if (!merged.equals(task)) {
-                save(merged.toBuilder());
+                writer.saveTask(merged.toBuilder());
             }
         }
     }
@@ -112,6 +110,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** {@code stale} means that the status may no longer be true, so only its lasting facts count. */
     public void handleStatus(String site, PlacementStatus status, boolean stale) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
+        if (task != null && Placements.matches(task.getPreparation().getWinner(), site, status.getAttempt())) {
+            preparations.handleWinnerStatus(task, status);
+            return;
+        }
         if (task == null || !Placements.matches(task.getPlacement(), site, status.getAttempt())) {
             handleObsoleteStatus(task, site, status);
             return;
@@ -131,16 +133,26 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 if (current && leases.isRevoked(site)) {
                     takeBack(task, status);
                 } else if (current) {
-                    // No move is waiting for this suspension any more.
-                    resume(
-                            answerPlaced(task.toBuilder(), false).setCheckpoint(status.getCheckpoint()),
-                            task.getPlacement());
+                    TaskRecord.Builder suspended =
+                            writer.answerPlaced(task.toBuilder(), Start.FAULT).setCheckpoint(status.getCheckpoint());
+                    if (!cutOver(suspended)) {
+                        // No move is waiting for this suspension any more.
+                        resume(suspended, task.getPlacement());
+                    }
+                } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner)
+                        && !winner.getPrepared()) {
+                    writer.saveTask(
+                            task.toBuilder().setPlacement(winner.toBuilder().setPrepared(true)));
                 }
             }
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
                 if (current) {
                     leases.recordStatus(site);
                     recordProgress(task, status, stale);
+                } else if (status.getEpoch() < task.getEpoch()
+                        && task.getPlacement().getFencingToken() == 0) {
+                    // A winner of release 0.2.0 has missed the last message of its prepare, and ignores the confirm.
+                    context.send(site, Placements.createSuspend(status.getAttempt(), status.getEpoch()));
                 }
             }
             case UNRECOGNIZED -> {}
@@ -163,34 +175,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     public void end(TaskRecord task, TaskState state) {
         if (!TaskTable.hasEnded(task)) {
             progressByTaskId.remove(task.getSpec().getId());
-            TaskRecord.Builder ended = answerPlaced(task.toBuilder(), state == TaskState.TASK_STATE_COMPLETED);
-            hosts.instructHost(
-                    save(releaseSource(ended).setState(state).clearCheckpoint().clearOwedMove()));
-        }
-    }
-
-    /**
-     * Answers the request of a task that is placed but has not started. With evidence of a fault it does so now, while a
-     * failover still fits before the deadline. A host that may only be busy has until {@code deadlineNanos}.
-     */
-    public void answerUnstarted(String taskId, OpenRequest request, long deadlineNanos) {
-        TaskRecord task = tasks.findById(taskId);
-        if (task == null || !task.getRequest().getIdempotencyKey().equals(request.getIdempotencyKey())) {
-            return;
-        }
-        String host = task.getPlacement().getSite();
-        // Where processor time is short, a delay is no evidence of a fault.
-        boolean faultSuspected = !context.getTimers().getDelay().isSaturated()
-                && (task.getPlacement().getConfirmed()
-                        || context.isLocal(host)
-                        || peers.getPeer(host).isLossy(context.getNowNanos())
-                        || peers.isSilent(peers.getPeer(host)));
-        if (faultSuspected || context.getNowNanos() >= deadlineNanos) {
-            save(answerPlaced(task.toBuilder(), false));
-        } else {
-            context.scheduleAt(
-                    Math.min(deadlineNanos, context.getNowNanos() + START_POLL_INTERVAL),
-                    () -> answerUnstarted(taskId, request, deadlineNanos));
+            TaskRecord.Builder ended = writer.answerPlaced(
+                    task.toBuilder(), state == TaskState.TASK_STATE_COMPLETED ? Start.STARTED : Start.FAULT);
+            preparations.dropWinner(ended, RefusalReason.REFUSAL_REASON_TASK_ENDED);
+            hosts.instructHost(writer.saveTask(
+                    releaseSource(ended).setState(state).clearCheckpoint().clearOwedMove()));
         }
     }
 
@@ -200,6 +189,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     @Override
     public void onHostSilent(String host, long silenceNanos) {
+        preparations.handleSilentSite(host);
+        markUnreachable(host, silenceNanos);
+    }
+
+    private void markUnreachable(String host, long silenceNanos) {
         long sinceUnixMillis = events.getUnixMillis() - (long) Timing.toMillis(silenceNanos);
         updatePlacements(
                 host, placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(host)));
@@ -209,7 +203,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         for (TaskRecord task : tasks.listPlacedAt(host)) {
             Placement placement = change.apply(task.getPlacement());
             if (!placement.equals(task.getPlacement())) {
-                save(task.toBuilder().setPlacement(placement));
+                writer.saveTask(task.toBuilder().setPlacement(placement));
                 context.endTransaction();
             }
         }
@@ -223,9 +217,22 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     @Override
     public void onLeaseOver(String host) {
         for (TaskRecord task : tasks.listPlacedAt(host)) {
-            abandonPlacement(answerPlaced(task.toBuilder(), false));
+            abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
             context.endTransaction();
         }
+    }
+
+    Preparations getPreparations() {
+        return preparations;
+    }
+
+    /** Answers the open request of a move that is decided but has not started. */
+    void answerUnstarted(TaskRecord task, Start start) {
+        writer.saveTask(preparations.answerPlaced(writer.answerPlaced(task.toBuilder(), start), start));
+    }
+
+    void releaseHold(String taskId, Placement winner) {
+        hosts.sendRelease(taskId, winner);
     }
 
     /** See {@link HostInstructor#isSettled}. */
@@ -235,12 +242,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** Returns whether the origin has the uplink to forward the task's stream to {@code winner}. */
     boolean canForward(TaskRecord task, Placement winner) {
-        return forwarding.fits(withPlacement(task.toBuilder(), winner));
+        return forwarding.fits(Placements.replacePlacement(task.toBuilder(), winner));
     }
 
     /** The same for any other site, before there is a winner. */
     boolean canLeave(TaskRecord task) {
-        return forwarding.isAvailable(withPlacement(task.toBuilder(), Placement.getDefaultInstance()));
+        return forwarding.isAvailable(Placements.replacePlacement(task.toBuilder(), Placement.getDefaultInstance()));
     }
 
     /** Commits the decision. The task runs nowhere: it is new, pending, or suspended at its placement. */
@@ -249,28 +256,32 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             leases.openGeneration(winner.getSite());
         }
         progressByTaskId.remove(task.getSpec().getId());
-        hosts.instructHost(save(withPlacement(task, winner)
+        hosts.instructHost(writer.saveTask(Placements.replacePlacement(task, winner)
                 .setState(TaskState.TASK_STATE_RUNNING)
                 .setEpoch(Math.max(task.getEpoch(), tasks.getMinimumEpoch()) + 1)));
     }
 
     /** Answers a request to move a task to the site where it already runs, which replaces a move that is still owed. */
     void answerInPlace(TaskRecord task, OpenRequest request) {
-        requests.answer(request, Placements.createPlacedReply(task, true));
+        TaskRecord.Builder answered =
+                writer.answerPlaced(task.toBuilder(), request, task.getPlacement(), Start.STARTED);
         if (task.hasOwedMove()) {
-            save(task.toBuilder().clearOwedMove());
+            writer.saveTask(answered);
         }
     }
 
-    private static TaskRecord.Builder withPlacement(TaskRecord.Builder task, Placement placement) {
-        if (task.hasPlacement()) {
-            task.setSource(task.getPlacement());
+    /** Places a task that no longer runs at the winner that was waiting for that, and returns whether there is one. */
+    private boolean cutOver(TaskRecord.Builder task) {
+        Placement winner = preparations.takeWinner(task);
+        if (winner != null) {
+            place(task, winner);
         }
-        return task.setPlacement(placement);
+        return winner != null;
     }
 
     private void resume(TaskRecord.Builder task, Placement suspended) {
         events.recordResumption(task.build(), suspended);
+        task.setFailedMoveCount(task.getFailedMoveCount() + 1);
         place(
                 task.clearPlacement(),
                 suspended.toBuilder()
@@ -299,16 +310,19 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             return;
         }
         TaskRecord.Builder changed = releaseSource(task.toBuilder()).setPlacement(placement);
+        if (task.hasSource()) {
+            changed.clearFailedMoveCount();
+        }
         if (stateChanged) {
             changed.setCheckpoint(status.getCheckpoint());
         }
         if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
-            answerPlaced(changed, true);
+            writer.answerPlaced(changed, Start.STARTED);
             if (changed.hasOwedMove() && Placements.completesMove(changed.getOwedMove(), host, context.getSiteId())) {
                 changed.clearOwedMove();
             }
         }
-        save(changed);
+        writer.saveTask(changed);
     }
 
     private void handleObsoleteStatus(@Nullable TaskRecord task, String site, PlacementStatus status) {
@@ -321,7 +335,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
                 && status.getEpoch() >= task.getFirstEpoch()) {
             end(
-                    answerPlaced(task.toBuilder(), false)
+                    writer.answerPlaced(task.toBuilder(), Start.FAULT)
                             .setCompletedElsewhere(true)
                             .build(),
                     TaskState.TASK_STATE_COMPLETED);
@@ -333,38 +347,30 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** The host has released the task, or its hold expired before the confirm arrived. */
     private void handleGone(TaskRecord task) {
-        OpenRequest request = task.getRequest();
-        if (!task.hasRequest()) {
-            abandonPlacement(task.toBuilder());
-            return;
+        if (task.hasRequest()) {
+            writer.refuseDecided(
+                    task.toBuilder(),
+                    task.getRequest(),
+                    task.getPlacement(),
+                    RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
         }
-        String taskId = task.getSpec().getId();
-        events.recordExpiredPlacement(task);
-        if (request.getSubmission()) {
-            progressByTaskId.remove(taskId);
-            forwarding.update(task.toBuilder().clearPlacement());
-            context.write(LedgerRecord.newBuilder().setRemoveTaskId(taskId));
+        if (task.getRequest().getSubmission()) {
+            progressByTaskId.remove(task.getSpec().getId());
+            writer.removeTask(task);
         } else {
             abandonPlacement(task.toBuilder().clearRequest());
         }
-        requests.answer(
-                request,
-                Replies.createRefusal(
-                        task.getSpec(),
-                        RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED,
-                        request.getRoundCount(),
-                        List.of()));
     }
 
     private void takeBack(TaskRecord task, PlacementStatus status) {
         progressByTaskId.put(task.getSpec().getId(), status);
-        abandonPlacement(answerPlaced(task.toBuilder(), false));
+        abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
         context.send(task.getPlacement().getSite(), Placements.createRelease(status.getAttempt()));
     }
 
     /**
-     * Drops a placement that can no longer run. The task resumes at its source if it has one, or becomes pending.
-     * A move that it is owed stays in its record, and is negotiated again from there.
+     * Drops a placement that can no longer run. The task goes to a prepared winner or resumes at its source, if it has
+     * either, or becomes pending. A move that it is owed stays in its record, and is negotiated again from there.
      */
     private void abandonPlacement(TaskRecord.Builder task) {
         PlacementStatus progress = progressByTaskId.remove(task.getSpec().getId());
@@ -373,6 +379,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                         >= task.getCheckpoint().getElapsedMs()) {
             task.mergeCheckpoint(progress.getCheckpoint());
         }
+        if (cutOver(task.clearPlacement())) {
+            return;
+        }
+        TaskWriter.markFault(task);
         Placement source = task.getSource();
         if (task.hasSource() && !leases.isRevoked(source.getSite())) {
             resume(task.clearSource(), source);
@@ -381,41 +391,13 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task.getState() == TaskState.TASK_STATE_RUNNING) {
             task.setState(TaskState.TASK_STATE_PENDING);
         }
-        save(releaseSource(task).clearPlacement());
+        writer.saveTask(releaseSource(task));
     }
 
     private TaskRecord.Builder releaseSource(TaskRecord.Builder task) {
         if (task.hasSource()) {
-            Attempt attempt = Placements.toAttempt(task.getSpec().getId(), task.getSource());
-            context.send(task.getSource().getSite(), Placements.createRelease(attempt));
+            hosts.sendRelease(task.getSpec().getId(), task.getSource());
         }
         return task.clearSource();
-    }
-
-    /** Answers the open request, if there is one. From an answer before the start, the origin owes the move. */
-    private TaskRecord.Builder answerPlaced(TaskRecord.Builder task, boolean started) {
-        if (!task.hasRequest()) {
-            return task;
-        }
-        requests.answer(task.getRequest(), Placements.createPlacedReply(task, started));
-        if (started) {
-            task.clearOwedMove();
-        } else {
-            task.setOwedMove(OwedMove.newBuilder()
-                    .setCause(task.getPlacement().getCause())
-                    .setSourceSite(task.getRequest().getSourceSite()));
-        }
-        return task.clearRequest();
-    }
-
-    private TaskRecord save(TaskRecord.Builder builder) {
-        forwarding.update(builder);
-        TaskRecord task = builder.build();
-        TaskRecord previous = tasks.findById(task.getSpec().getId());
-        if (previous != null) {
-            events.recordUpdate(previous, task);
-        }
-        context.write(LedgerRecord.newBuilder().setPutTask(task));
-        return task;
     }
 }

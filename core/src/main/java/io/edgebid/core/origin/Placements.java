@@ -2,8 +2,8 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
@@ -11,7 +11,6 @@ import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.Suspend;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskRecordOrBuilder;
 
 /** Messages and views derived from a task's placement. */
 public final class Placements {
@@ -39,10 +38,12 @@ public final class Placements {
     }
 
     static SiteMessage.Builder createSuspend(TaskRecord task) {
+        return createSuspend(toAttempt(task.getSpec().getId(), task.getPlacement()), task.getEpoch());
+    }
+
+    static SiteMessage.Builder createSuspend(Attempt attempt, long epoch) {
         return SiteMessage.newBuilder()
-                .setSuspend(Suspend.newBuilder()
-                        .setAttempt(toAttempt(task.getSpec().getId(), task.getPlacement()))
-                        .setEpoch(task.getEpoch()));
+                .setSuspend(Suspend.newBuilder().setAttempt(attempt).setEpoch(epoch));
     }
 
     /** For an attempt that cannot be running. If the message is lost, a hold expires and a commitment is reported again. */
@@ -50,19 +51,29 @@ public final class Placements {
         return SiteMessage.newBuilder().setRelease(Release.newBuilder().setAttempt(attempt));
     }
 
-    static ClientReply createPlacedReply(TaskRecordOrBuilder task, boolean started) {
-        Placement placement = task.getPlacement();
-        return ClientReply.newBuilder()
-                .setAnswer(Answer.newBuilder()
-                        .setTaskId(task.getSpec().getId())
-                        .setOutcome(Outcome.OUTCOME_PLACED)
-                        .setStarted(started)
-                        .setSite(placement.getSite())
-                        .setMachine(placement.getMachine())
-                        .setFencingToken(started ? placement.getFencingToken() : 0)
-                        .setEndpoint(started ? placement.getEndpoint() : "")
-                        .setRttMs(placement.getRttMs())
-                        .setRoundCount(task.getRequest().getRoundCount()))
-                .build();
+    /** Only a task that has started has a token and an endpoint that a client may use. */
+    static Answer.Builder describeWinner(String taskId, Placement winner, boolean started) {
+        return Answer.newBuilder()
+                .setTaskId(taskId)
+                .setOutcome(Outcome.OUTCOME_PLACED)
+                .setStarted(started)
+                .setSite(winner.getSite())
+                .setMachine(winner.getMachine())
+                .setFencingToken(started ? winner.getFencingToken() : 0)
+                .setEndpoint(started ? winner.getEndpoint() : "")
+                .setRttMs(winner.getRttMs());
+    }
+
+    /** Returns the request that waits for the task's decided move, or the default instance. */
+    static OpenRequest getOpenRequest(TaskRecord task) {
+        return task.hasPreparation() ? task.getPreparation().getRequest() : task.getRequest();
+    }
+
+    /** The task's current placement, if it has one, becomes its source. */
+    static TaskRecord.Builder replacePlacement(TaskRecord.Builder task, Placement placement) {
+        if (task.hasPlacement()) {
+            task.setSource(task.getPlacement());
+        }
+        return task.setPlacement(placement);
     }
 }

@@ -35,7 +35,8 @@ public final class TaskViews {
                 .setLastFailure(task.getFailures().getLastFailure())
                 .setCheckpointError(task.getCheckpointError());
         if (task.hasOwedMove()) {
-            view.setDelayedMove(task.getOwedMove().getCause());
+            view.setDelayedMove(task.getOwedMove().getCause())
+                    .setPreparing(task.getOwedMove().getPreparing() && placement.getUnreachableSinceUnixMillis() == 0);
         }
         return view.build();
     }

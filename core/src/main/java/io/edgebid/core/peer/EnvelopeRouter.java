@@ -101,7 +101,7 @@ public final class EnvelopeRouter {
         boolean reportRequired = false;
         for (SiteMessage message : messages) {
             switch (message.getBodyCase()) {
-                case ANNOUNCEMENT, AWARD, CONFIRM, SUSPEND -> {
+                case ANNOUNCEMENT, AWARD, PREPARE, CONFIRM, SUSPEND -> {
                     background = false;
                     peer.expectReply(context.getNowNanos());
                 }

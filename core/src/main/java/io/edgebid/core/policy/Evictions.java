@@ -1,5 +1,8 @@
 package io.edgebid.core.policy;
 
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
@@ -15,8 +18,10 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  * site has won it, so a lost, repeated or refused eviction stops nothing.
  */
 public final class Evictions {
-    /** By then the origin has decided, and its release has arrived. */
+    /** By then the origin has refused, or has asked for the stop. */
     private static final long REPLY_TIMEOUT = Timing.fromMillis(2000);
 
     private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
     private static final long MAX_RETRY_DELAY = Timing.fromMillis(4000);
     private static final int MAX_BACKGROUND_COUNT = 32;
 
-    /** What the open evictions will free. */
+    /** What the open evictions, and the tasks that are stopping for other moves, will free. */
     record Leaving(Resources total, Map<Integer, Resources> byMachine) {
         Resources getOnMachine(int machine) {
             return byMachine.getOrDefault(machine, Resources.ZERO);
@@ -48,14 +53,16 @@ public final class Evictions {
     private final LeaderContext context;
     private final PeerTable peers;
     private final MovePlanner planner;
+    private final ExecutionSupervisor supervisor;
     private final ReservationTable reservations;
     private final Map<Long, OpenEviction> openByHoldId = new LinkedHashMap<>();
     private final Map<FailureKey, Failure> failures = new LinkedHashMap<>();
 
-    public Evictions(LeaderContext context, PeerTable peers, MovePlanner planner) {
+    public Evictions(LeaderContext context, PeerTable peers, MovePlanner planner, ExecutionSupervisor supervisor) {
         this.context = context;
         this.peers = peers;
         this.planner = planner;
+        this.supervisor = supervisor;
         this.reservations = context.getLedger().getReservations();
     }
 
@@ -71,7 +78,7 @@ public final class Evictions {
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
         openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
         new LinkedHashMap<>(openByHoldId).forEach((holdId, open) -> {
-            if (context.getAge(open.sentNanos()) > REPLY_TIMEOUT) {
+            if (isOverdue(open) && !isLeaving(requireNonNull(reservations.findByHoldId(holdId)))) {
                 recordFailure(holdId, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE);
             }
         });
@@ -96,6 +103,7 @@ public final class Evictions {
         Failure failure = failures.get(new FailureKey(reservation.getHoldId(), cause));
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
                 || isOpen(reservation)
+                || supervisor.isStopping(reservation)
                 || (failure != null && context.getAge(failure.timeNanos()) < failure.retryDelayNanos())) {
             return false;
         }
@@ -111,8 +119,19 @@ public final class Evictions {
         return openByHoldId.containsKey(reservation.getHoldId());
     }
 
+    /** Returns whether the task is stopping or has stopped for a move. */
+    boolean isLeaving(Reservation reservation) {
+        return supervisor.isStopping(reservation)
+                || reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED;
+    }
+
+    /** The limit is on negotiations, so a task that is slow to stop does not count. */
     boolean canStartBackground() {
-        return openByHoldId.size() < MAX_BACKGROUND_COUNT;
+        return openByHoldId.values().stream()
+                        .filter(open -> !isOverdue(open))
+                        .limit(MAX_BACKGROUND_COUNT)
+                        .count()
+                < MAX_BACKGROUND_COUNT;
     }
 
     /** Returns why the latest eviction of the task for this cause failed, or null if none did. */
@@ -130,7 +149,9 @@ public final class Evictions {
     Leaving sumLeaving() {
         Resources total = Resources.ZERO;
         Map<Integer, Resources> byMachine = new HashMap<>();
-        for (long holdId : openByHoldId.keySet()) {
+        Set<Long> holdIds = new HashSet<>(openByHoldId.keySet());
+        supervisor.listSuspending().forEach(reservation -> holdIds.add(reservation.getHoldId()));
+        for (long holdId : holdIds) {
             Reservation reservation = reservations.findByHoldId(holdId);
             if (reservation != null) {
                 Resources relief = computeRelief(reservation);
@@ -145,6 +166,10 @@ public final class Evictions {
     Resources computeRelief(Reservation reservation) {
         TaskSpec spec = reservation.getSpec();
         return context.isLocal(reservation.getOrigin()) ? Resources.computeNetOfForwarding(spec) : Resources.of(spec);
+    }
+
+    private boolean isOverdue(OpenEviction open) {
+        return context.getAge(open.sentNanos()) > REPLY_TIMEOUT;
     }
 
     private void recordFailure(long holdId, RefusalReason reason) {

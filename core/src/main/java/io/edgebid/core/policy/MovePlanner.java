@@ -40,6 +40,10 @@ public final class MovePlanner {
     /** The estimate itself takes about 4 s to accept that a link has become slower. */
     private static final long DEGRADED_LINK_DELAY = Timing.fromMillis(1000);
 
+    /** After the second failed move in a row, the third and each later one. The first is retried at once. */
+    private static final List<Long> FAILED_MOVE_DELAYS =
+            List.of(Timing.fromMillis(4000), Timing.fromMillis(16_000), Timing.fromMillis(64_000));
+
     private record DueMove(TaskRecord task, MoveCause cause) {}
 
     private final LeaderContext context;
@@ -87,7 +91,7 @@ public final class MovePlanner {
             long nowNanos = context.getNowNanos();
             long dueNanos = dueNanosByTaskId.getOrDefault(
                     taskId, nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
-            boolean movable = task.hasPlacement() ? moves.isMovable(task) : !moves.isMoving(taskId);
+            boolean movable = task.hasPlacement() ? isMovable(task, move.cause()) : !moves.isMoving(taskId);
             if (dueNanos <= nowNanos && movable && moves.getMoveCount() < MAX_MOVE_COUNT) {
                 moves.relocate(task, move.cause(), reason -> claims.recordRefusal(task, reason));
                 afterEach.run();
@@ -125,10 +129,19 @@ public final class MovePlanner {
                 .toList();
     }
 
+    /** Each failed move has restarted the task, so one that works where it is waits ever longer for the next. */
+    private boolean isMovable(TaskRecord task, MoveCause cause) {
+        int delayIndex = Math.min(task.getFailedMoveCount() - 2, FAILED_MOVE_DELAYS.size() - 1);
+        return moves.isMovable(task)
+                && (delayIndex < 0
+                        || cause == MoveCause.MOVE_CAUSE_FAILURE
+                        || context.getAge(tasks.getMoveNanos(task)) >= FAILED_MOVE_DELAYS.get(delayIndex));
+    }
+
     /** Returns why a policy may not move this origin's task now, or null if it may. */
     @Nullable
     RefusalReason findObstacle(TaskRecord task, MoveCause cause) {
-        if (!moves.isMovable(task)) {
+        if (!isMovable(task, cause)) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         long cooldownNanos = Timing.addDrift(context.getSite().policy().computeCooldownNanos());

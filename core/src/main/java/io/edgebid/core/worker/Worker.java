@@ -67,6 +67,11 @@ public final class Worker {
         return !shuttingDown && nowNanos < leaseExpiryNanos;
     }
 
+    /** A worker that shuts down keeps its lease for as long as it has tasks or checkpoints to hand over. */
+    public long getLeaseExpiryNanos() {
+        return leaseExpiryNanos;
+    }
+
     public List<Assignment> listRunningAssignments() {
         return running.values().stream()
                 .filter(execution -> !execution.isKilled())

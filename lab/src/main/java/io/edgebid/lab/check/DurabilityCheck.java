@@ -22,6 +22,9 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** Capacity that became free later than this before the end may not have been negotiated yet. */
     private static final long MAX_RETRY_US = 3_000_000;
 
+    /** An origin prepares a move when its request is 1 s old, by which time it has heard of a stop this early. */
+    private static final long MAX_QUICK_STOP_US = 700_000;
+
     void checkRun() {
         run.getRecord().ledgers().forEach(this::checkLogOrder);
         for (TaskTimeline task : run.getTasks()) {
@@ -70,17 +73,18 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
         Interval wait =
                 new Interval(request.scheduledUs(), answeredUs).extendBy(run.getClockErrorUs(), run.getClockErrorUs());
 
-        // An award is recorded on its hold, and only the confirm that starts the task makes that a commitment.
+        // An award is recorded on its hold, and only a prepare or a confirm makes that a commitment.
+        boolean committed = started || answer.isPreparing();
         if (task.reservations().stream()
                 .noneMatch(reservation -> reservation.site().equals(host)
                         && !reservation.isForwarding()
-                        && !(started && reservation.isHold())
+                        && !(committed && reservation.isHold())
                         && wait.overlaps(new Interval(reservation.getStartUs(), reservation.getEndUs())))) {
             violations.accept(Rule.PLACED_WITHOUT_RESERVATION.createViolation(
                     answeredUs,
                     host,
                     task.id(),
-                    "answered placed before the host's ledger had a " + (started ? "commitment" : "hold")));
+                    "answered placed before the host's ledger had a " + (committed ? "commitment" : "hold")));
         }
         if (started
                 && task.executions().stream()
@@ -95,6 +99,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                     "no execution that started during the request matches the answer " + Json.toText(answer)));
         }
         if (!started
+                && !(answer.isPreparing() && wasSlowToStop(task, origin, wait))
                 && !run.isDisrupted(origin, host, wait)
                 && Stream.of(origin, host)
                         .noneMatch(site -> run.getDeclarations().hasReload(site, wait))) {
@@ -102,8 +107,17 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                     answeredUs,
                     host,
                     task.id(),
-                    "answered started: false with no fault at or between the host and origin " + origin));
+                    "answered started: false with no fault at or between the host and origin " + origin
+                            + (answer.isPreparing() ? ", and no slow stop" : "")));
         }
+    }
+
+    /** Returns whether a slow process or a fault kept the task's source from stopping early in the request. */
+    private boolean wasSlowToStop(TaskTimeline task, String origin, Interval wait) {
+        return task.findExecutionBefore(wait.endUs())
+                .filter(source -> run.isDisrupted(origin, source.site(), wait)
+                        || (run.getMaxStopUs() > 0 && source.stopUs() >= wait.startUs() + MAX_QUICK_STOP_US))
+                .isPresent();
     }
 
     /** The recall of a task that is at home names its current execution, of whose end the origin may not have heard. */

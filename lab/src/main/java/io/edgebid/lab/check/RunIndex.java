@@ -1,5 +1,7 @@
 package io.edgebid.lab.check;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.core.model.Directory;
 import io.edgebid.lab.record.HistoryLine;
@@ -77,6 +79,11 @@ public final class RunIndex {
 
     public long getClockErrorUs() {
         return record.metadata().clockErrorUs();
+    }
+
+    /** Returns 0 if each execution stops at once. */
+    long getMaxStopUs() {
+        return requireNonNullElse(record.metadata().maxStopUs(), 0L);
     }
 
     public FaultTimeline getFaults() {

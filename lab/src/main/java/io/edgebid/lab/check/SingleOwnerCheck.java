@@ -21,8 +21,11 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
 
     private static final long MAX_FAILOVER_US = 1_000_000;
 
-    /** The longest stop timeout, plus the commit that asks for the stop. */
-    private static final long MAX_STOP_US = 900_000;
+    /** A stop this long ends before its cancel is answered. */
+    private static final long QUICK_STOP_US = 800_000;
+
+    /** That, plus the commit that asks for the stop. */
+    private static final long MAX_STOP_US = QUICK_STOP_US + 100_000;
 
     void checkRun() {
         for (TaskTimeline task : run.getTasks()) {
@@ -86,8 +89,9 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
     }
 
     /**
-     * A task has stopped when a cancel is answered {@code cancelled}. Only if a fault kept the stop from its worker may the
-     * answer be another and name the host, and the stop is then due once the path to that worker has been open for long enough.
+     * A task has stopped when a cancel is answered {@code cancelled}. Only a slow stop, or a fault that kept the stop from
+     * its worker, lets the answer be another and name the host. The stop is then due once the path to that worker has been open
+     * for long enough.
      */
     private long computeStopDeadlineUs(HistoryLine cancel, long answeredUs, Execution execution) {
         String origin = ((Cancel) cancel.event()).site();
@@ -95,11 +99,13 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
                 || !execution.site().equals(cancel.answer().host())) {
             return answeredUs;
         }
+        long slowStopUs = Math.max(0, run.getMaxStopUs() - QUICK_STOP_US);
         if (!run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs))) {
             // An execution that started during the cancel had no time to stop.
-            return execution.startUs() > cancel.scheduledUs()
-                    ? Math.max(answeredUs, Math.min(execution.startUs(), answeredUs) + MAX_STOP_US)
-                    : answeredUs;
+            return slowStopUs
+                    + (execution.startUs() > cancel.scheduledUs()
+                            ? Math.max(answeredUs, Math.min(execution.startUs(), answeredUs) + MAX_STOP_US)
+                            : answeredUs);
         }
         List<Outage> outages = new ArrayList<>(run.getFaults().listDisconnections(origin, execution.site()));
         for (Outage outage : run.getFaults().listMachineOutages(execution.site(), execution.machine())) {
@@ -108,7 +114,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             outages.add(new Outage(outage.scheduledUs(), outage.appliedUs(), Math.min(outage.endUs(), latestEndUs)));
         }
         outages.sort(Comparator.comparingLong(Outage::scheduledUs));
-        return Outage.extendDeadline(answeredUs, MAX_DELIVERY_US, outages);
+        return slowStopUs + Outage.extendDeadline(answeredUs, MAX_DELIVERY_US, outages);
     }
 
     private void checkCompletion(TaskTimeline task) {

@@ -14,7 +14,9 @@ import java.util.Set;
 
 /** Finds, signals and stops node processes, whoever started them. */
 public final class NodeProcesses {
-    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(20);
+    /** Longer than a node takes to stop with the default stop_timeout_ms. */
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(45);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
     private NodeProcesses() {}

@@ -52,6 +52,10 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
             @Nullable RequestOutcome outcome,
             @Nullable String host,
             @Nullable Boolean started,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String delay,
+
             @Nullable String reason,
             @Nullable Integer hostMachine,
             @Nullable Long fencingToken,
@@ -59,10 +63,10 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             List<PlacementAnswer.Candidate> candidates) {
-        public static final Answer NONE = new Answer(null, null, null, null, null, null, null, null, null);
+        public static final Answer NONE = new Answer(null, null, null, null, null, null, null, null, null, null);
 
         public static Answer of(long answeredUs, RequestOutcome outcome, @Nullable String reason) {
-            return new Answer(answeredUs, outcome, null, null, reason, null, null, null, null);
+            return new Answer(answeredUs, outcome, null, null, null, reason, null, null, null, null);
         }
 
         public static Answer of(long answeredUs, PlacementAnswer answer) {
@@ -71,6 +75,7 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
                     RequestOutcome.valueOf(answer.outcome().name()),
                     answer.site(),
                     answer.started(),
+                    answer.delay(),
                     answer.reason(),
                     answer.machine(),
                     answer.fencingToken(),
@@ -85,6 +90,10 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
 
         public boolean isPlaced() {
             return answeredUs != null && outcome == RequestOutcome.PLACED;
+        }
+
+        public boolean isPreparing() {
+            return PlacementAnswer.DELAY_PREPARING.equals(delay);
         }
 
         public boolean isRefused() {

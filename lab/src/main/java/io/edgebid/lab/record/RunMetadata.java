@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param endUs when the run ended, before any node was stopped; null for 10 s after the last event
  * @param quorumOutages as the simulator observed them, in order for each site; null to infer them from the history
  * @param redeclarations at most one for each site
+ * @param maxStopUs the longest time that an execution may take to stop; null if each stops at once
  */
 public record RunMetadata(
         int processCount,
         long clockErrorUs,
         @Nullable Long endUs,
         @Nullable List<QuorumOutage> quorumOutages,
-        @Nullable List<Redeclaration> redeclarations) {
+        @Nullable List<Redeclaration> redeclarations,
+        @Nullable Long maxStopUs) {
     public RunMetadata {
         if (processCount < 0 || clockErrorUs < 0) {
             throw new IllegalArgumentException("process_count and clock_error_us must not be negative, got "
@@ -27,7 +29,7 @@ public record RunMetadata(
     }
 
     public RunMetadata(int processCount, long clockErrorUs, @Nullable Long endUs) {
-        this(processCount, clockErrorUs, endUs, null, null);
+        this(processCount, clockErrorUs, endUs, null, null, null);
     }
 
     /**

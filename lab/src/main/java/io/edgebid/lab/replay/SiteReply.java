@@ -32,7 +32,8 @@ public sealed interface SiteReply {
                     // No cancel may answer with these, and the checker reports an unknown outcome.
                     case PENDING, RUNNING, UNRECOGNIZED -> RequestOutcome.UNKNOWN;
                 };
-                yield new HistoryLine.Answer(answeredUs, outcome, status.site(), null, null, null, null, null, null);
+                yield new HistoryLine.Answer(
+                        answeredUs, outcome, status.site(), null, null, null, null, null, null, null);
             }
             case Failure(Problem problem) -> {
                 // Only a client error is certain to have changed nothing.

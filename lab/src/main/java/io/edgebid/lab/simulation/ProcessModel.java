@@ -1,5 +1,6 @@
 package io.edgebid.lab.simulation;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Execution;
@@ -10,10 +11,15 @@ import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.platform.EventLoop;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Makes a node's simulated executions behave as real processes: slow to stop, limited, and liable to fail. */
 public final class ProcessModel {
+    /** A killed process saves nothing, but may take a while to free its devices. */
+    private static final long MAX_KILL_NANOS = Timing.fromMillis(800);
+
+    private long minStopNanos;
     private long maxStopNanos;
     private List<String> models = List.of();
     private boolean runsProcesses;
@@ -21,9 +27,20 @@ public final class ProcessModel {
     private int maxExecutionCount;
     private int maxSlotsPerExecution;
 
-    /** Each execution that starts from now on takes a random time below {@code maxStopNanos} to stop. */
+    /** Each stop takes a random time below {@code maxStopNanos}. Call it before the execution starts. */
     public void setMaxStopNanos(long maxStopNanos) {
+        this.minStopNanos = 0;
         this.maxStopNanos = maxStopNanos;
+    }
+
+    /** Each stop takes {@code stopNanos}. */
+    public void setStopNanos(long stopNanos) {
+        this.minStopNanos = stopNanos;
+        this.maxStopNanos = stopNanos + 1;
+    }
+
+    long getMaxStopNanos() {
+        return maxStopNanos;
     }
 
     public void setModels(List<String> models) {
@@ -75,12 +92,13 @@ public final class ProcessModel {
                 Execution execution = executor.start(assignment, nowNanos, expiryNanos, onEnded);
                 return maxStopNanos == 0
                         ? execution
-                        : new SlowExecution(execution, loop, random.nextLong(maxStopNanos), onEnded);
+                        : new SlowExecution(
+                                execution, loop, () -> random.nextLong(minStopNanos, maxStopNanos), onEnded);
             }
         };
     }
 
-    private record SlowExecution(Execution execution, EventLoop loop, long stopNanos, LongConsumer onEnded)
+    private record SlowExecution(Execution execution, EventLoop loop, LongSupplier stopNanos, LongConsumer onEnded)
             implements Execution {
         @Override
         public void advance(long nowNanos, long expiryNanos) {
@@ -94,7 +112,16 @@ public final class ProcessModel {
 
         @Override
         public void stop() {
-            loop.schedule(stopNanos, () -> {
+            endAfter(stopNanos.getAsLong());
+        }
+
+        @Override
+        public void kill() {
+            endAfter(Math.min(stopNanos.getAsLong(), MAX_KILL_NANOS));
+        }
+
+        private void endAfter(long delayNanos) {
+            loop.schedule(delayNanos, () -> {
                 if (!getProgress().hasEnded()) {
                     execution.stop();
                     onEnded.accept(loop.nanoTime());

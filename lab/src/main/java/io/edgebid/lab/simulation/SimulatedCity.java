@@ -155,12 +155,16 @@ public final class SimulatedCity implements RequestSender {
 
     /** See {@link RunMetadata#quorumOutages}. */
     public RunRecord createRecord(List<HistoryLine> history, @Nullable List<QuorumOutage> quorumOutages) {
+        long maxStopNanos = nodesById.values().stream()
+                .mapToLong(node -> node.getProcessModel().getMaxStopNanos())
+                .reduce(0, Math::max);
         RunMetadata metadata = new RunMetadata(
                 nodesById.size(),
                 0,
                 events.getNowUs(),
                 quorumOutages,
-                redeclarationsBySite.isEmpty() ? null : List.copyOf(redeclarationsBySite.values()));
+                redeclarationsBySite.isEmpty() ? null : List.copyOf(redeclarationsBySite.values()),
+                maxStopNanos == 0 ? null : Timing.toMicros(maxStopNanos));
         return collector.createRecord(city, metadata, history);
     }
 

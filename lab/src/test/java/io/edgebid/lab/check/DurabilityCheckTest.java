@@ -1,14 +1,18 @@
 package io.edgebid.lab.check;
 
+import static io.edgebid.lab.record.RecordBuilder.ORIGIN;
 import static io.edgebid.lab.record.RecordBuilder.createPlaced;
+import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import io.edgebid.node.record.LedgerLine;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +39,10 @@ class DurabilityCheckTest extends CheckerFixture {
     @ParameterizedTest
     @CsvSource({"1, 7, 1030", "0, 8, 1030", "0, 7, 1031"})
     void requiresStartThatMatchesAnswer(int machine, long fencingToken, long startMs) {
-        record.addSubmit(1000, "a", new Answer(1_030_000L, RequestOutcome.PLACED, HOST, true, null, 0, 7L, 1, null))
+        record.addSubmit(
+                        1000,
+                        "a",
+                        new Answer(1_030_000L, RequestOutcome.PLACED, HOST, true, null, null, 0, 7L, 1, null))
                 .addCommitment("a", HOST, machine, 1025, END_MS)
                 .addExecution("a", HOST, machine, startMs, END_MS, null, fencingToken);
         assertBrokenRules(Rule.PLACED_WITHOUT_START);
@@ -58,6 +65,41 @@ class DurabilityCheckTest extends CheckerFixture {
                 .addRun("a", HOST, 0, 3000, END_MS, null)
                 .addCrash(HOST, 1, 1010, 9000);
         assertBrokenRules(Rule.PLACED_WITHOUT_RESERVATION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 4000, 0", "0, 4000, 1", "5000, 1600, 1"})
+    void allowsPreparingOnlyDuringASlowStop(long maxStopMs, long stopMs, int expectedCount) {
+        addPreparedOffload(stopMs, 2010);
+        record.setMaxStopMs(maxStopMs);
+        assertBrokenRules(Collections.nCopies(expectedCount, Rule.NOT_STARTED_WITHOUT_FAULT)
+                .toArray(Rule[]::new));
+    }
+
+    @Test
+    void requiresCommitmentForPreparing() {
+        addPreparedOffload(4000, 2030);
+        record.setMaxStopMs(5000);
+        assertBrokenRules(Rule.PLACED_WITHOUT_RESERVATION);
+    }
+
+    @Test
+    void detectsPreparedCapacityThatIsNeverUsed() {
+        record.setMaxStopMs(5000)
+                .addPreload("a", 0, 4000, Reason.CANCELLED)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(2020, HOST))
+                .addRequest(new Cancel(3500.0, "a", ORIGIN), Answer.of(4_010_000, RequestOutcome.CANCELLED, null))
+                .addConfirmedHold("a", HOST, 1005, 2010)
+                .addCommitment("a", HOST, 0, 2010, END_MS);
+        assertBrokenRules(Rule.CAPACITY_LEAK);
+    }
+
+    private void addPreparedOffload(long stopMs, long commitMs) {
+        record.addPreload("a", 0, stopMs, Reason.SUSPENDED)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(2020, HOST))
+                .addConfirmedHold("a", HOST, 1005, commitMs)
+                .addCommitment("a", HOST, 0, commitMs, END_MS)
+                .addExecution("a", HOST, 0, 4010, END_MS, null, 1_000_000);
     }
 
     @Test

@@ -86,11 +86,24 @@ class SingleOwnerCheckTest extends CheckerFixture {
     })
     void allowsLateStopOnlyIfCancellingAtDisconnectedHost(
             RequestOutcome outcome, boolean namesHost, double cutMs, long stopMs, int expectedCount) {
-        Answer answer = new Answer(2_200_000L, outcome, namesHost ? HOST : null, null, null, null, null, null, null);
+        Answer answer =
+                new Answer(2_200_000L, outcome, namesHost ? HOST : null, null, null, null, null, null, null, null);
         record.addSubmit(0, "a", createPlaced(0, HOST, true))
                 .addRun("a", HOST, 0, 0, stopMs, Reason.CANCELLED)
                 .addPartition(HOST, cutMs, 5000)
                 .addRequest(new Cancel(1000.0, "a", ORIGIN), answer);
+        assertBrokenRules(
+                Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CANCELLING, 6000, 0", "CANCELLING, 6500, 1", "CANCELLED, 6000, 1"})
+    void allowsSlowStopOnlyWhileCancelling(RequestOutcome outcome, long stopMs, int expectedCount) {
+        record.setMaxStopMs(5000)
+                .addPreload("a", 0, stopMs, Reason.CANCELLED)
+                .addRequest(
+                        new Cancel(1000.0, "a", ORIGIN),
+                        new Answer(2_200_000L, outcome, ORIGIN, null, null, null, null, null, null, null));
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
     }
@@ -102,7 +115,17 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addFault(new Isolate(900.0, ORIGIN, new MachineSelector.Index(0)), 0)
                 .addRequest(
                         new Cancel(1000.0, "a", ORIGIN),
-                        new Answer(2_200_000L, RequestOutcome.CANCELLING, ORIGIN, null, null, null, null, null, null));
+                        new Answer(
+                                2_200_000L,
+                                RequestOutcome.CANCELLING,
+                                ORIGIN,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null));
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
     }
@@ -168,7 +191,8 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addRun("a", HOST, 0, 2000, stopMs, Reason.CANCELLED)
                 .addRequest(
                         new Cancel(1000.0, "a", ORIGIN),
-                        new Answer(2_200_000L, RequestOutcome.CANCELLING, HOST, null, null, null, null, null, null));
+                        new Answer(
+                                2_200_000L, RequestOutcome.CANCELLING, HOST, null, null, null, null, null, null, null));
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }
 }

@@ -114,6 +114,21 @@ class OwedMoveTest extends AbstractProtocolTest {
         assertRunningAt(TASK, ORIGIN);
     }
 
+    @Test
+    void moveBacksOffWhileConfirmsAreLost() {
+        city = CityFixture.builder().addSites(ORIGIN, HOST, SPARE).startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        CityFixture.FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+
+        assertThat(city.offloadTask(ORIGIN, TASK).getStarted()).isFalse();
+        city.advanceMillis(120_000);
+
+        assertThat(city.listExecutions(TASK)).hasSizeLessThanOrEqualTo(6);
+        confirms.stopCapture();
+        city.advanceMillis(75_000);
+        assertThat(city.listRunningSites(TASK)).singleElement().isIn(HOST, SPARE);
+    }
+
     private Answer offloadAndCutOffOrigin() {
         city.submitTask(ORIGIN, createTask(TASK));
         CityFixture.FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.TaskState;
@@ -65,10 +66,40 @@ class RestoreTest {
 
         Stream.concat(originsByTask.keySet().stream(), Stream.of("lost-0", "lost-1"))
                 .forEach(taskId -> assertTokensRise(taskId, removesSite));
+        assertOnlyRunningTasksAreCommitted();
+    }
+
+    private void assertOnlyRunningTasksAreCommitted() {
         assertThat(SITES.stream()
                         .mapToLong(site -> city.getSite(site).getCommitted().getAcceleratorSlots())
                         .sum())
                 .isEqualTo((long) originsByTask.size() * createTask("any").getAcceleratorSlots());
+    }
+
+    /** The backup has moves that are prepared at the site, from it, and for it, and all have since ended. */
+    @Test
+    void movesThatWerePreparedInTheBackupLeakNothing() throws IOException {
+        startCity(1);
+        city.getSimulation().listNodes().forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(4000)));
+        originsByTask.forEach((taskId, origin) -> city.offloadTask(origin, taskId));
+        for (Map.Entry<String, String> task : originsByTask.entrySet()) {
+            ClientRequest.Builder request = ClientRequest.newBuilder();
+            var _ = city.startRequest(
+                    task.getValue(),
+                    task.getKey().endsWith("0")
+                            ? request.setRecallTaskId(task.getKey())
+                            : request.setOffloadTaskId(task.getKey()));
+        }
+        city.advanceMillis(2000);
+        assertThat(city.getSite(RESTORED).getDelayedMoveCount()).isEqualTo(4);
+        city.listNodes(RESTORED).forEach(SimulatedNode::backUpDisk);
+        city.advanceMillis(4000);
+
+        restoreSite(false);
+        city.advanceMillis(10_000);
+
+        assertEveryTaskRuns();
+        assertOnlyRunningTasksAreCommitted();
     }
 
     @Test

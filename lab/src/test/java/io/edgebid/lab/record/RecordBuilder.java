@@ -2,6 +2,7 @@ package io.edgebid.lab.record;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskKind;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Resources;
@@ -57,6 +58,7 @@ public final class RecordBuilder {
     private LedgerLine.Cause cause;
     private List<RunMetadata.Redeclaration> redeclarations;
     private long clockErrorUs;
+    private Long maxStopUs;
     private List<QuorumOutage> quorumOutages;
 
     public static Submit createSubmit(Double atMs, String task, Integer forwardingMbps) {
@@ -78,7 +80,26 @@ public final class RecordBuilder {
     }
 
     public static Answer createPlaced(long answeredMs, String host, boolean started) {
-        return new Answer(answeredMs * 1000, RequestOutcome.PLACED, host, started, null, null, null, 1, null);
+        return new Answer(answeredMs * 1000, RequestOutcome.PLACED, host, started, null, null, null, null, 1, null);
+    }
+
+    public static Answer createPreparing(long answeredMs, String host) {
+        return new Answer(
+                answeredMs * 1000,
+                RequestOutcome.PLACED,
+                host,
+                false,
+                PlacementAnswer.DELAY_PREPARING,
+                null,
+                null,
+                null,
+                1,
+                null);
+    }
+
+    public RecordBuilder setMaxStopMs(long maxStopMs) {
+        maxStopUs = maxStopMs * 1000;
+        return this;
     }
 
     public static Answer createRefused(long answeredMs) {
@@ -250,7 +271,7 @@ public final class RecordBuilder {
                                 .map(site -> site.withPolicy(policy))
                                 .toList(),
                         CITY.links()),
-                new RunMetadata(9, clockErrorUs, END_MS * 1000, quorumOutages, redeclarations),
+                new RunMetadata(9, clockErrorUs, END_MS * 1000, quorumOutages, redeclarations, maxStopUs),
                 history,
                 executionLogs,
                 merged,

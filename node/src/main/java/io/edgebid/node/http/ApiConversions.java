@@ -91,6 +91,7 @@ public final class ApiConversions {
                                 answer.getRoundCount())
                         : PlacementAnswer.createDelayed(
                                 answer.getTaskId(),
+                                toDelay(answer.getPreparing()),
                                 answer.getSite(),
                                 answer.getMachine(),
                                 answer.getRttMs(),
@@ -105,6 +106,10 @@ public final class ApiConversions {
             case OUTCOME_UNKNOWN, UNRECOGNIZED ->
                 PlacementAnswer.createUnknown(answer.getTaskId(), "no leader answered before the deadline");
         };
+    }
+
+    private static String toDelay(boolean preparing) {
+        return preparing ? PlacementAnswer.DELAY_PREPARING : PlacementAnswer.DELAY_FAULT;
     }
 
     static DryRunAnswer toDryRunAnswer(Answer answer) {
@@ -149,7 +154,7 @@ public final class ApiConversions {
                 task.getReady(),
                 emptyToNull(task.getNotReadyReason()),
                 task.getUnreachableSinceUnixMillis() == 0 ? null : formatTime(task.getUnreachableSinceUnixMillis()),
-                task.hasDelayedMove() ? PlacementAnswer.DELAY_FAULT : null,
+                task.hasDelayedMove() ? toDelay(task.getPreparing()) : null,
                 task.hasDelayedMove() ? CAUSE_CODES.get(task.getDelayedMove()) : null,
                 emptyToNull(task.getEndpoint()),
                 task.getFailureCount(),

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
 public final class Node implements NodeService, FrameReceiver {
-    /** Bounds the wait of a shutdown, which a site without a leader would never end. */
+    /** How long a shutdown waits for a leader if the worker has no lease, and for open requests once it has released it. */
     private static final long SHUTDOWN_WAIT_TIMEOUT = Timing.fromMillis(2000);
 
     private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
@@ -64,6 +64,7 @@ public final class Node implements NodeService, FrameReceiver {
     private List<NodeId> connectedNodes = List.of();
     private long noticeNanos = Timing.NEVER;
     private long failedTermCount;
+    private long shutdownDeadlineNanos;
     private boolean gatewayTickScheduled;
     private boolean joined;
     private boolean stopping;
@@ -108,18 +109,24 @@ public final class Node implements NodeService, FrameReceiver {
     public void stop(Runnable onStopped) {
         stopping = true;
         log.transferLeadership(() -> {
-            worker.shutDown(loop.nanoTime(), () -> leaseReleased = true);
-            closeWhenIdle(loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT, onStopped);
+            shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
+            worker.shutDown(loop.nanoTime(), () -> {
+                leaseReleased = true;
+                shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
+            });
+            closeWhenIdle(onStopped);
         });
     }
 
-    private void closeWhenIdle(long deadlineNanos, Runnable onStopped) {
-        if ((leaseReleased && !gateway.hasOpenCalls()) || loop.nanoTime() >= deadlineNanos) {
+    private void closeWhenIdle(Runnable onStopped) {
+        // Tasks may take seconds to stop. Without a leader, the end of the lease ends them.
+        boolean handingOver = !leaseReleased && loop.nanoTime() < worker.getLeaseExpiryNanos();
+        if ((leaseReleased && !gateway.hasOpenCalls()) || (!handingOver && loop.nanoTime() >= shutdownDeadlineNanos)) {
             stopped = true;
             stopLeading();
             log.stop(onStopped);
         } else {
-            loop.schedule(SHUTDOWN_POLL_INTERVAL, () -> closeWhenIdle(deadlineNanos, onStopped));
+            loop.schedule(SHUTDOWN_POLL_INTERVAL, () -> closeWhenIdle(onStopped));
         }
     }
 

@@ -35,6 +35,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -56,7 +57,8 @@ public final class NodeServer {
     public static final String WARM_UP_LOG_KEY = "warm_up";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-    private static final int STOP_TIMEOUT_SECONDS = 5;
+    /** What a stop may take beyond stop_timeout_ms: the change of leader, and copying the last checkpoints. */
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
 
     private final ResolvedConfig config;
     private final NodeId id;
@@ -159,12 +161,14 @@ public final class NodeServer {
             // The extra task runs after the node's last frames have been flushed.
             node.stop(() -> loop.execute(stopped::countDown));
         });
-        if (stopped.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        ProcessExecutorConfig processes = config.declared().processExecutor();
+        Duration timeout = HANDOVER_TIMEOUT.plusMillis(processes == null ? 0 : processes.getStopTimeoutMs());
+        if (stopped.await(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
             loop.close();
             dataDirectory.close();
             LOG.info("node {} stopped", id);
         } else {
-            LOG.warn("node {} did not stop within {} s", id, STOP_TIMEOUT_SECONDS);
+            LOG.warn("node {} did not stop within {} s", id, timeout.toSeconds());
         }
     }
 

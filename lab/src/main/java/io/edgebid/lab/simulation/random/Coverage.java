@@ -59,6 +59,11 @@ public final class Coverage implements SimulationListener {
         SITE_LEASE_REVOCATION,
         DEADLINE_REFUSAL,
         PLACED_BUT_NOT_STARTED,
+        ANSWERED_AS_PREPARING,
+        PREPARATION_ACROSS_ORIGIN_FAILOVER,
+        PREPARATION_ACROSS_WINNER_FAILOVER,
+        PREPARED_WINNER_CONFIRMED,
+        PREPARED_WINNER_RELEASED,
         UNKNOWN_OUTCOME,
         DUPLICATE_OF_OPEN_REQUEST,
         UNKNOWN_OUTCOME_RESOLVED_BY_RETRY,
@@ -90,6 +95,8 @@ public final class Coverage implements SimulationListener {
     private final Map<List<String>, Long> holdTimeUsBySiteAndId = new HashMap<>();
     private final Map<String, String> siteBySuspendedTask = new HashMap<>();
     private final Set<String> tasksSuspendedDuringFailover = new HashSet<>();
+
+    private final PreparationCoverage preparations = new PreparationCoverage(situations::add);
 
     private final SnapshotInterval snapshotInterval;
 
@@ -138,6 +145,7 @@ public final class Coverage implements SimulationListener {
         recordIf(
                 answer.getOutcome() == Outcome.OUTCOME_PLACED && !answer.getStarted(),
                 Situation.PLACED_BUT_NOT_STARTED);
+        recordIf(answer.getPreparing(), Situation.ANSWERED_AS_PREPARING);
     }
 
     @Override
@@ -145,6 +153,7 @@ public final class Coverage implements SimulationListener {
         String site = transmission.sender().site();
         if (delivered && transmission.frame().hasEnvelope()) {
             inspectEnvelope(site, transmission.frame().getEnvelope());
+            preparations.inspectEnvelope(transmission.frame().getEnvelope());
         } else if (delivered && transmission.frame().hasReplication()) {
             inspectPacket(site, transmission.parseReplication().getRaft());
         }

@@ -2,6 +2,7 @@ package io.edgebid.lab.simulation.random;
 
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.lab.simulation.Transmission;
@@ -21,6 +22,8 @@ enum FaultPoint {
     SUSPEND,
     EVICTION,
     SUSPENDED_STATUS,
+    PREPARE,
+    PREPARED_STATUS,
     CONFIRM,
     OTHER_STATUS,
     RELEASE,
@@ -84,20 +87,25 @@ enum FaultPoint {
             case BID -> message.getBid().getAccepted() ? ACCEPTED_BID : BID;
             case DECLINE, EVICTION_REFUSAL -> DECLINE;
             case AWARD -> AWARD;
+            case PREPARE -> PREPARE;
             case CONFIRM -> CONFIRM;
             case SUSPEND -> SUSPEND;
             case EVICTION -> EVICTION;
             case RELEASE, RELAYED_RELEASE -> RELEASE;
-            case STATUS ->
-                message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
-                        ? SUSPENDED_STATUS
-                        : OTHER_STATUS;
+            case STATUS -> classifyStatus(message.getStatus());
             case PROBE, PROBE_REPLY, HEALTH, DRAIN, CLAIMS, BODY_NOT_SET -> PROBE;
             case LEASE_REQUEST -> LEASE_REQUEST;
             case LEASE_GRANT -> LEASE_GRANT;
             case WITNESS_REQUEST -> message.getWitnessRequest().getRevoke() ? REVOCATION : WITNESS_REQUEST;
             case WITNESS_REPLY -> WITNESS_REPLY;
         };
+    }
+
+    private static FaultPoint classifyStatus(PlacementStatus status) {
+        if (status.getPhase() != PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
+            return OTHER_STATUS;
+        }
+        return status.getEpoch() == 0 ? PREPARED_STATUS : SUSPENDED_STATUS;
     }
 
     private static FaultPoint classifyCommand(WorkerCommand command) {

@@ -172,6 +172,7 @@ final class NetworkFaults implements SimulationListener {
                     BID,
                     DECLINE,
                     AWARD,
+                    PREPARE,
                     CONFIRM,
                     SUSPEND,
                     RELEASE,

@@ -54,6 +54,11 @@ public record RandomRun(
             new SnapshotInterval(200, 0),
             SnapshotInterval.DEFAULT);
 
+    private static final List<Integer> MAX_STOP_MILLIS = List.of(0, 0, 0, 20, 200, 800, 1500, 3000, 12_000, 20_000);
+
+    /** With a longer stop, a move that the scenario's last event causes may still be in progress at its end. */
+    private static final long QUICK_STOP_NANOS = Timing.fromMillis(800);
+
     /** {@code trace} receives a {@link MessageTrace}, which does not change the run. */
     public static RandomRun simulateSeed(long seed, @Nullable Consumer<String> trace) {
         try {
@@ -78,10 +83,8 @@ public record RandomRun(
         }
         city.setConditions(Conditions.createReliable(
                 Timing.fromMillis(drawLogUniform(random, 0.03, 1)), Timing.fromMillis(drawLogUniform(random, 0.1, 8))));
-        if (seed % 3 == 0) {
-            long maxStopNanos = Timing.fromMillis(drawElement(random, List.of(20, 200, 800)));
-            city.listNodes().forEach(node -> node.getProcessModel().setMaxStopNanos(maxStopNanos));
-        }
+        long maxStopNanos = Timing.fromMillis(drawElement(random, MAX_STOP_MILLIS));
+        setMaxStopNanos(city, maxStopNanos);
         Coverage coverage = new Coverage(settings.snapshotInterval());
         FaultSchedule faults = new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
         List<String> failures = new ArrayList<>();
@@ -93,7 +96,7 @@ public record RandomRun(
                         scheduleRedeclarations(city, scenario.city(), random.split(), Timing.fromMillis(durationMs));
                     }
                 });
-        SettlingCheck settling = new SettlingCheck(city);
+        SettlingCheck settling = new SettlingCheck(city, maxStopNanos);
         city.addListener(settling);
         city.addListener(new WithdrawalCheck(failures::add));
         List<HistoryLine> history = new ArrayList<>();
@@ -101,6 +104,9 @@ public record RandomRun(
             city.runUntilReady();
             history.addAll(replay.replayScenario(scenario));
             history.addAll(faults.getHistory());
+            if (maxStopNanos > QUICK_STOP_NANOS) {
+                failures.addAll(settling.runUntilSettled(history));
+            }
             RunRecord record = city.createRecord(history, faults.getQuorumOutages());
             Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             coverage.recordIf(record.metadata().redeclarations() != null, Coverage.Situation.CAPACITY_REDECLARED);
@@ -113,6 +119,7 @@ public record RandomRun(
             failures.addAll(
                     HealthPhase.listUnexplainedFailures(city, record.metadata().redeclarations() != null));
             if (failures.isEmpty() && seed % HEALTH_PHASE_PERIOD == 0) {
+                setMaxStopNanos(city, Math.min(maxStopNanos, QUICK_STOP_NANOS));
                 FaultSchedule laterFaults =
                         new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
                 failures.addAll(new HealthPhase(city, random.split(), coverage).findFailures(laterFaults, history));
@@ -122,6 +129,10 @@ public record RandomRun(
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + formatStackTrace(e));
             return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(faults.getHistory()));
         }
+    }
+
+    private static void setMaxStopNanos(SimulatedCity city, long maxStopNanos) {
+        city.listNodes().forEach(node -> node.getProcessModel().setMaxStopNanos(maxStopNanos));
     }
 
     /** Changes the capacity of about half of the sites, within the next {@code durationNanos}. */

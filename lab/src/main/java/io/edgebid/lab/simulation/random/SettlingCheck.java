@@ -1,5 +1,6 @@
 package io.edgebid.lab.simulation.random;
 
+import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.DueMoves;
@@ -9,6 +10,7 @@ import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulationListener;
 import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.record.ExecutionLine;
+import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 
 /** Once requests and faults have ended, requires that the sites make the moves that are due, and then stop moving. */
@@ -17,13 +19,18 @@ final class SettlingCheck implements SimulationListener {
     private static final long IDLE_NANOS = Timing.fromMillis(1000.0 * (RandomScenario.MAX_COOLDOWN_S + 2));
 
     private static final long TIMEOUT_NANOS = Timing.fromMillis(60_000);
+    /** A drain stops its tasks a few at a time. */
+    private static final int MAX_WAVE_COUNT = 10;
+
     private static final long POLL_INTERVAL_NANOS = Timing.fromMillis(2000);
 
     private final SimulatedCity city;
+    private final long maxStopNanos;
     private long lastStartNanos;
 
-    SettlingCheck(SimulatedCity city) {
+    SettlingCheck(SimulatedCity city, long maxStopNanos) {
         this.city = city;
+        this.maxStopNanos = maxStopNanos;
     }
 
     @Override
@@ -33,12 +40,20 @@ final class SettlingCheck implements SimulationListener {
         }
     }
 
+    /** A winner commits the capacity long before a task that is slow to stop starts there. */
+    @Override
+    public void onLedgerLine(NodeId node, LedgerLine line) {
+        if (line.event() == CapacityChange.Kind.COMMIT) {
+            lastStartNanos = city.getEvents().getNowNanos();
+        }
+    }
+
     /** Advances time until the city has settled, and returns the failures if it does not. */
     List<String> runUntilSettled(List<HistoryLine> history) {
         EventQueue events = city.getEvents();
-        long deadlineNanos = events.getNowNanos() + TIMEOUT_NANOS;
+        long deadlineNanos = events.getNowNanos() + TIMEOUT_NANOS + MAX_WAVE_COUNT * maxStopNanos;
         while (true) {
-            List<String> failures = events.getNowNanos() - lastStartNanos < IDLE_NANOS
+            List<String> failures = events.getNowNanos() - lastStartNanos < IDLE_NANOS + maxStopNanos
                     ? List.of("oscillation: a task still started at " + lastStartNanos / 1000 + " us")
                     : DueMoves.listDueMoves(new RunIndex(city.createRecord(history))).stream()
                             .map("move_overdue: "::concat)

@@ -1,0 +1,48 @@
+package io.edgebid.lab.simulation.random;
+
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.SiteEnvelope;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.simulation.random.Coverage.Situation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Follows each prepared attempt through the delivered envelopes, to see how it ended and which failovers it spanned. */
+final class PreparationCoverage {
+    private record Terms(long originTerm, long winnerTerm) {}
+
+    private final Consumer<Situation> onReached;
+    private final Map<Attempt, Terms> termsByAttempt = new HashMap<>();
+
+    PreparationCoverage(Consumer<Situation> onReached) {
+        this.onReached = onReached;
+    }
+
+    void inspectEnvelope(SiteEnvelope envelope) {
+        Terms terms = new Terms(envelope.getSent().getTerm(), envelope.getEcho().getTerm());
+        for (SiteMessage message : envelope.getMessagesList()) {
+            if (message.hasPrepare()) {
+                termsByAttempt.putIfAbsent(message.getPrepare().getAttempt(), terms);
+            } else if (message.hasConfirm()) {
+                recordEnd(message.getConfirm().getAttempt(), terms, Situation.PREPARED_WINNER_CONFIRMED);
+            } else if (message.hasRelease()) {
+                recordEnd(message.getRelease().getAttempt(), terms, Situation.PREPARED_WINNER_RELEASED);
+            }
+        }
+    }
+
+    private void recordEnd(Attempt attempt, Terms terms, Situation end) {
+        Terms initialTerms = termsByAttempt.remove(attempt);
+        if (initialTerms == null) {
+            return;
+        }
+        onReached.accept(end);
+        if (terms.originTerm() > initialTerms.originTerm()) {
+            onReached.accept(Situation.PREPARATION_ACROSS_ORIGIN_FAILOVER);
+        }
+        if (terms.winnerTerm() > initialTerms.winnerTerm()) {
+            onReached.accept(Situation.PREPARATION_ACROSS_WINNER_FAILOVER);
+        }
+    }
+}

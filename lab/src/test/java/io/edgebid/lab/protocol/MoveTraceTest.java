@@ -1,0 +1,210 @@
+package io.edgebid.lab.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulationListener;
+import io.edgebid.lab.simulation.Transmission;
+import io.edgebid.node.record.ExecutionLine;
+import io.edgebid.node.record.LedgerLine;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The messages, capacity changes and executions of each path of a move, in order. Repetitions are listed once. */
+class MoveTraceTest extends AbstractLongStopTest {
+    private final Set<String> trace = new LinkedHashSet<>();
+
+    @Test
+    void submissionToAnotherSite() {
+        startCity(CityFixture.builder().addSites(ORIGIN, HOST), 1);
+        startTrace();
+
+        recordAnswer(submitTaskToHost());
+
+        assertTrace("""
+                origin > host: announcement
+                host: hold capacity
+                host > origin: bid, accepted
+                origin > host: confirm epoch 1
+                host: commit capacity
+                host: start execution
+                host > origin: status started, epoch 1
+                answer: started
+                """);
+    }
+
+    @Test
+    void quickStop() {
+        startTaskAtOrigin(150);
+        startTrace();
+
+        recordAnswer(city.offloadTask(ORIGIN, TASK));
+
+        assertTrace("""
+                origin > host: announcement
+                host: hold capacity
+                host > origin: bid, accepted
+                origin: stop execution
+                origin > host: confirm epoch 2
+                host: commit capacity
+                host: start execution
+                host > origin: status started, epoch 2
+                origin: release capacity
+                answer: started
+                """);
+    }
+
+    @Test
+    void slowStop() {
+        startTaskAtOrigin(3000);
+        startTrace();
+
+        recordAnswer(city.offloadTask(ORIGIN, TASK));
+
+        assertTrace("""
+                origin > host: announcement
+                host: hold capacity
+                host > origin: bid, accepted
+                origin > host: prepare
+                host: commit capacity
+                host > origin: status suspended, epoch 0
+                answer: preparing
+                origin: stop execution
+                origin > host: confirm epoch 2
+                host: start execution
+                host > origin: status started, epoch 2
+                origin: release capacity
+                """);
+    }
+
+    @Test
+    void slowStopAtAnotherSite() {
+        startCity(CityFixture.builder().addSites(ORIGIN, HOST), 3000);
+        submitTaskToHost();
+        startTrace();
+
+        recordAnswer(city.recallTask(ORIGIN, TASK));
+
+        assertTrace("""
+                origin: hold capacity
+                origin > host: suspend epoch 1
+                host > origin: status started, epoch 1
+                origin: commit capacity
+                answer: preparing
+                host: stop execution
+                host > origin: status suspended, epoch 1
+                origin: start execution
+                origin > host: release
+                host: release capacity
+                """);
+    }
+
+    @Test
+    void cancelDuringASlowStop() {
+        startTaskAtOrigin(3000);
+        city.offloadTask(ORIGIN, TASK);
+        startTrace();
+
+        city.cancelTask(ORIGIN, TASK);
+
+        assertTrace("""
+                origin > host: release
+                host: release capacity
+                origin: stop execution
+                origin: release capacity
+                """);
+    }
+
+    @Test
+    void winnerOfTheEarlierRelease() {
+        startTaskAtOrigin(3000);
+        hideFormatVersion(HOST);
+        startTrace();
+
+        recordAnswer(city.offloadTask(ORIGIN, TASK));
+
+        assertTrace("""
+                origin > host: announcement
+                host: hold capacity
+                host > origin: bid, accepted
+                origin > host: confirm epoch 1, without a lease
+                origin > host: suspend epoch 1
+                host: commit capacity
+                host > origin: status confirmed, epoch 1
+                host > origin: status suspended, epoch 1
+                answer: preparing
+                origin: stop execution
+                origin > host: confirm epoch 2
+                host: start execution
+                host > origin: status started, epoch 2
+                origin: release capacity
+                """);
+    }
+
+    private void startTrace() {
+        city.advanceMillis(100);
+        city.getSimulation().addListener(new SimulationListener() {
+            @Override
+            public void onTransmissionEnded(Transmission transmission, boolean delivered) {
+                transmission.listSiteMessages().stream()
+                        .map(MoveTraceTest::describeMessage)
+                        .filter(description -> !description.isEmpty())
+                        .forEach(description -> trace.add("%s > %s: %s"
+                                .formatted(
+                                        transmission.sender().site(),
+                                        transmission.receiver().site(),
+                                        description)));
+            }
+
+            @Override
+            public void onExecutionLine(NodeId node, ExecutionLine line) {
+                if (line.event() == ExecutionLine.Event.START || line.event() == ExecutionLine.Event.STOP) {
+                    trace.add("%s: %s execution".formatted(node.site(), formatName(line.event())));
+                }
+            }
+
+            @Override
+            public void onLedgerLine(NodeId node, LedgerLine line) {
+                if (node.equals(city.getLeader(node.site()).getId())) {
+                    trace.add("%s: %s capacity".formatted(node.site(), formatName(line.event())));
+                }
+            }
+        });
+    }
+
+    private void recordAnswer(Answer answer) {
+        trace.add("answer: " + (answer.getStarted() ? "started" : answer.getPreparing() ? "preparing" : answer));
+    }
+
+    private void assertTrace(String expected) {
+        city.advanceMillis(4000);
+        assertThat(trace).containsExactlyElementsOf(expected.lines().toList());
+    }
+
+    /** Returns an empty string for a background message. */
+    private static String describeMessage(SiteMessage message) {
+        return switch (message.getBodyCase()) {
+            case ANNOUNCEMENT, DECLINE, AWARD, PREPARE, RELEASE -> formatName(message.getBodyCase());
+            case BID -> message.getBid().getAccepted() ? "bid, accepted" : "bid";
+            case CONFIRM ->
+                "confirm epoch " + message.getConfirm().getEpoch()
+                        + (message.getConfirm().hasLease() ? "" : ", without a lease");
+            case SUSPEND -> "suspend epoch " + message.getSuspend().getEpoch();
+            case STATUS ->
+                "status %s, epoch %d"
+                        .formatted(
+                                formatName(message.getStatus().getPhase()).replace("placement_phase_", ""),
+                                message.getStatus().getEpoch());
+            default -> "";
+        };
+    }
+
+    private static String formatName(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+}
