@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Attempts one call on a site's nodes until the first definite answer or the deadline. Runs on one event loop. */
 final class CallExecution<T> implements RetryLoop.Environment {
-    /** How long attempts stay open past the deadline. Closing them makes an overloaded node accept new connections. */
+    /** How long attempts stay open past the deadline. Closing them can cost an overloaded node a handshake. */
     private static final long LINGER_NANOS = MILLISECONDS.toNanos(1_000);
 
     private final Call<T> call;

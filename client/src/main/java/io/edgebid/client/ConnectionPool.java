@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 import java.util.function.Supplier;
 
 /**
- * Lends one node's connections. Unlike Netty's pools it opens only a few at a time, and a waiting request takes whichever
+ * Lends the connections to a node without HTTP/2. Unlike Netty's pools it opens only a few at a time, and a waiting request takes whichever
  * is free first: a TLS handshake for each request would keep an overloaded node overloaded. Confined to one event loop.
  */
 final class ConnectionPool {
@@ -51,6 +51,23 @@ final class ConnectionPool {
         }
     }
 
+    boolean isEmpty() {
+        return openingCount + openCount == 0;
+    }
+
+    /** Lends {@code channel} like one that this pool has opened. */
+    void addChannel(Channel channel) {
+        openCount++;
+        if (!tryServe(newChannelWaiters, channel)) {
+            releaseChannel(channel);
+        }
+        channel.closeFuture().addListener(_ -> {
+            openCount--;
+            idleChannels.remove(channel);
+            openChannels();
+        });
+    }
+
     void closeIdleChannels() {
         for (Channel channel : List.copyOf(idleChannels)) {
             var _ = channel.close();
@@ -70,16 +87,7 @@ final class ConnectionPool {
     private void finishOpening(Future<Channel> opening) {
         openingCount--;
         if (opening.isSuccess()) {
-            Channel channel = opening.getNow();
-            openCount++;
-            if (!tryServe(newChannelWaiters, channel)) {
-                releaseChannel(channel);
-            }
-            channel.closeFuture().addListener(_ -> {
-                openCount--;
-                idleChannels.remove(channel);
-                openChannels();
-            });
+            addChannel(opening.getNow());
             openChannels();
         } else {
             for (SequencedSet<Promise<Channel>> queue : List.of(waiters, newChannelWaiters)) {

@@ -1,43 +1,42 @@
 package io.edgebid.client;
 
+import static io.edgebid.client.NodeDialer.onSuccess;
+
 import io.edgebid.api.ApiHeaders;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The keep-alive connections to one node, each with at most one request in flight. Confined to one event loop. */
+/**
+ * Sends requests to one node: over a single HTTP/2 connection, or to a node of an earlier release over a pool of
+ * HTTP/1.1 connections. Confined to one event loop.
+ */
 final class NodeConnections {
-    private static final int MAX_RESPONSE_BYTES = 256 << 20;
-    private static final int CONNECT_TIMEOUT_MS = 2_000;
-    /** How long a new connection waits for a lookup before it uses the last known addresses. */
-    private static final int REFRESH_TIMEOUT_MS = 100;
+    static final int MAX_RESPONSE_BYTES = 256 << 20;
+
+    /** As long as Netty waits for a TLS handshake. */
+    private static final int PREFACE_TIMEOUT_MS = 10_000;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     record Response(int status, boolean leader, byte[] body) {}
@@ -54,96 +53,132 @@ final class NodeConnections {
     private final URI url;
     private final HostAddresses addresses;
     private final EventLoop loop;
-    private final @Nullable SSLContext sslContext;
-    private final Bootstrap bootstrap;
+    private final NodeDialer dialer;
     private final ConnectionPool pool;
+
+    private @Nullable Http2Session session;
+    /** Completes when the first connection has shown which version the node speaks. */
+    private Future<?> negotiation;
 
     NodeConnections(EventLoop loop, URI url, HostAddresses addresses, @Nullable SSLContext sslContext) {
         this.url = url;
         this.addresses = addresses;
-        this.sslContext = sslContext;
         this.loop = loop;
-        bootstrap = new Bootstrap()
-                .group(loop)
-                .channelFactory(NioSocketChannel::new)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .disableResolver()
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        addTls(channel);
-                    }
-                });
-        this.pool = new ConnectionPool(loop, this::openPooledChannel);
+        dialer = new NodeDialer(loop, url, addresses, sslContext);
+        pool = new ConnectionPool(loop, this::openPooledChannel);
+        negotiation = loop.newSucceededFuture(true);
     }
 
     URI getUrl() {
         return url;
     }
 
-    /** Opens a connection outside the pool, for a streamed response. The caller adds the HTTP handlers. */
+    /** Opens a connection of its own for a streamed response. The caller adds the HTTP/1.1 handlers. */
     Future<Channel> openChannel() {
-        Promise<Channel> result = loop.newPromise();
-        Future<List<InetAddress>> lookup = addresses.resolveAddresses(loop, REFRESH_TIMEOUT_MS);
-        onSuccess(
-                lookup,
-                result,
-                found -> new ConnectionRace(loop, found, address -> bootstrap.connect(address, url.getPort()), result)
-                        .start());
-        return result;
+        return dialer.openChannel(/* offersHttp2= */ false);
     }
 
-    /** Completes after the TLS handshake, if there is one. */
-    private Future<Channel> openPooledChannel() {
-        Promise<Channel> result = loop.newPromise();
-        onSuccess(openChannel(), result, channel -> {
-            channel.pipeline()
-                    .addLast(
-                            new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler());
-            SslHandler tls = channel.pipeline().get(SslHandler.class);
-            onSuccess(
-                    tls == null ? loop.newSucceededFuture(channel) : tls.handshakeFuture(), result, result::trySuccess);
-        });
-        return result;
-    }
-
-    /** Continues with the value of {@code step}, or passes its failure on to {@code result}. */
-    private static <T> void onSuccess(Future<T> step, Promise<?> result, Consumer<T> continuation) {
-        step.addListener(_ -> {
-            if (step.isSuccess()) {
-                continuation.accept(step.getNow());
-            } else {
-                result.tryFailure(step.cause());
-            }
-        });
-    }
-
-    /** The handler holds back every write, and so the token, until it has verified the node. */
-    private void addTls(Channel channel) {
-        if (SiteAccess.isEncrypted(url)) {
-            SSLEngine engine = Objects.requireNonNull(sslContext).createSSLEngine(url.getHost(), url.getPort());
-            engine.setUseClientMode(true);
-            channel.pipeline().addLast(new SslHandler(engine));
-        }
-    }
-
-    /** Creates the request once a connection is ready. Cancelling the result closes that connection. */
-    Future<Response> sendRequest(
-            Supplier<FullHttpRequest> requestFactory, RetryPolicy policy, boolean newConnectionRequired) {
+    /**
+     * Creates the request once a connection is ready. Cancelling the result closes a connection that may be broken.
+     *
+     * @param newConnectionRequired applies only to HTTP/1.1
+     */
+    Future<Response> sendRequest(Supplier<Request> requestFactory, RetryPolicy policy, boolean newConnectionRequired) {
         Promise<Response> response = loop.newPromise();
+        Runnable sender = () -> sendOnAnyConnection(requestFactory, newConnectionRequired, response);
         if (addresses.isKnown()) {
-            sendOnPooledChannel(requestFactory, newConnectionRequired, response);
+            sender.run();
         } else {
-            onSuccess(
-                    addresses.resolveAddresses(loop, policy.lookupTimeoutMs),
-                    response,
-                    _ -> sendOnPooledChannel(requestFactory, newConnectionRequired, response));
+            onSuccess(addresses.resolveAddresses(loop, policy.lookupTimeoutMs), response, _ -> sender.run());
         }
         return response;
     }
 
+    /** Negotiates again whenever no connection is left, since the node may have been upgraded. */
+    private void sendOnAnyConnection(
+            Supplier<Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
+        if (session != null && !session.isAcceptingRequests()) {
+            session.closeIfDrained();
+            session = null;
+        }
+        if (session == null && pool.isEmpty() && negotiation.isDone()) {
+            negotiation = negotiateVersion();
+        }
+        Runnable sender = () -> {
+            if (response.isDone()) {
+                return;
+            }
+            if (session != null) {
+                session.sendRequest(requestFactory, response);
+            } else {
+                sendOnPooledChannel(requestFactory, newConnectionRequired, response);
+            }
+        };
+        if (session != null || !pool.isEmpty()) {
+            sender.run();
+        } else {
+            onSuccess(negotiation, response, _ -> sender.run());
+        }
+    }
+
+    private Future<?> negotiateVersion() {
+        Promise<Boolean> result = loop.newPromise();
+        onSuccess(dialer.openChannel(/* offersHttp2= */ true), result, channel -> {
+            if (!SiteAccess.isEncrypted(url)) {
+                tryPlainHttp2(channel, result);
+                return;
+            }
+            if (NodeDialer.hasNegotiatedHttp2(channel)) {
+                session = new Http2Session(channel, url);
+            } else {
+                pool.addChannel(addHttp1Handlers(channel));
+            }
+            result.trySuccess(true);
+        });
+        return result;
+    }
+
+    /** Without TLS there is no ALPN. A node without HTTP/2 rejects the preface, which ends this connection. */
+    private void tryPlainHttp2(Channel channel, Promise<Boolean> result) {
+        Http2Session candidate = new Http2Session(channel, url);
+        Future<?> timer = loop.schedule(
+                () -> {
+                    result.tryFailure(new IOException("no response within " + PREFACE_TIMEOUT_MS + " ms"));
+                    var _ = channel.close();
+                },
+                PREFACE_TIMEOUT_MS,
+                TimeUnit.MILLISECONDS);
+        onSuccess(candidate.getConfirmation(), result, confirmed -> {
+            timer.cancel(false);
+            session = confirmed ? candidate : null;
+            result.trySuccess(true);
+        });
+    }
+
+    private Future<Channel> openPooledChannel() {
+        Promise<Channel> result = loop.newPromise();
+        onSuccess(openChannel(), result, channel -> result.trySuccess(addHttp1Handlers(channel)));
+        return result;
+    }
+
+    private Channel addHttp1Handlers(Channel channel) {
+        channel.pipeline()
+                .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler());
+        return channel;
+    }
+
+    private FullHttpRequest toHttp1Request(Request request) {
+        FullHttpRequest message = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, request.method(), request.target(), Unpooled.wrappedBuffer(request.body()));
+        request.headers().forEach(message.headers()::add);
+        message.headers()
+                .add(HttpHeaderNames.HOST, url.getRawAuthority())
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+        return message;
+    }
+
     private void sendOnPooledChannel(
-            Supplier<FullHttpRequest> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
+            Supplier<Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
         Future<Channel> acquisition = pool.acquireChannel(newConnectionRequired);
         response.addListener(_ -> acquisition.cancel(false));
         onSuccess(acquisition, response, channel -> {
@@ -151,9 +186,8 @@ final class NodeConnections {
                 pool.releaseChannel(channel);
             } else {
                 channel.pipeline().get(ResponseHandler.class).expectResponse(channel, response);
-                FullHttpRequest request = requestFactory.get();
-                request.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
-                channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+                channel.writeAndFlush(toHttp1Request(requestFactory.get()))
+                        .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
             }
         });
     }

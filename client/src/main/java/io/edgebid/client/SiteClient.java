@@ -69,7 +69,12 @@ public final class SiteClient {
         authorization = "Bearer " + access.token();
     }
 
-    /** Opens connections ahead of a burst and finds the leader. Nodes that do not answer are not an error. */
+    /**
+     * Connects to every node and finds the leader, which saves the first request a handshake and a hop. Nodes that do
+     * not answer are not an error.
+     *
+     * @param countPerNode of connections to a node without HTTP/2; any other needs only one
+     */
     public CompletableFuture<Void> openConnections(int countPerNode) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         loop.execute(() -> {

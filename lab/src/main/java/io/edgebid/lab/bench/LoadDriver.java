@@ -238,10 +238,10 @@ final class LoadDriver implements ReplayTarget {
     /** The preload has warmed the driver's request path; this keeps connection set-up and GC out of the waits. */
     @Override
     public void prepareTimedEvents(Runnable onPrepared) {
-        Stream<CompletableFuture<?>> connections =
-                ConnectionPlan.countConnectionsPerNode(scenario.timedEvents(), manifest).entrySet().stream()
-                        .map(site ->
-                                requireNonNull(siteClients.get(site.getKey())).openConnections(site.getValue()));
+        Stream<CompletableFuture<?>> connections = scenario.timedEvents().stream()
+                .flatMap(event -> event instanceof Request request ? Stream.of(request.site()) : Stream.empty())
+                .distinct()
+                .map(site -> requireNonNull(siteClients.get(site)).openConnections(1));
         deliverResult(combineAll(connections), _ -> {
             // Otherwise the full collection shrinks the heap, and the burst needs young collections.
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");

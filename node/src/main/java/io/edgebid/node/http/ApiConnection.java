@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -28,44 +29,37 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Receives the requests of one connection. It checks the token, the route and the size before it stores any of a
- * body, which Netty's aggregator cannot do.
- */
+/** Receives the requests of one HTTP/1 connection. It hands over a connection that starts with the HTTP/2 preface. */
 final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int MAX_PIPELINED_REQUEST_COUNT = 128;
+    static final int MAX_LINE_BYTES = 4 << 10;
+    static final int MAX_HEADER_BYTES = 8 << 10;
     /** A decoded header occupies 30 times the bytes of the shortest one. */
     private static final int MAX_HEADER_COUNT = 100;
 
-    /** The scheme and authority of a target in absolute form (RFC 9112, section 3.2.2). */
-    private static final Pattern ORIGIN_PATTERN = Pattern.compile("(?i)^https?://[^/?#]*/?");
+    private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
     private static final Logger LOG = LoggerFactory.getLogger(ApiConnection.class);
 
-    private record PartialRequest(
-            HttpRequest head, QueryStringDecoder target, String encodedId, Route route, ByteArrayOutputStream body) {}
+    private record PartialRequest(HttpRequest head, IncomingRequest request) {}
 
     private final ApiServer server;
     private final Channel channel;
-    private final Router router;
-    private final Duration requestTimeout;
+    private final ApiServer.Limits limits;
     private final ResponseQueue responses;
 
     /** Null between requests, and while the body of a rejected request is discarded. */
@@ -77,13 +71,12 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The last response is queued, so further input is discarded. */
     private boolean closing;
 
-    ApiConnection(ApiServer server, Channel channel, Router router, ApiServer.Limits limits) {
+    ApiConnection(ApiServer server, Channel channel, ApiServer.Limits limits) {
         super(HttpObject.class);
         this.server = server;
         this.channel = channel;
-        this.router = router;
-        this.requestTimeout = limits.requestTimeout();
-        this.responses = new ResponseQueue(channel, server::isLeader, router.getObserver());
+        this.limits = limits;
+        this.responses = new ResponseQueue(server, channel);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         if (channel.pipeline().get(SslHandler.class) != null) {
             channel.pipeline().addFirst(new CloseNotifyDelayHandler(responses));
@@ -125,10 +118,11 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     public void channelReadComplete(ChannelHandlerContext context) {
         if (receivingRequest && requestTimer == null) {
             server.limitBuffering(channel);
-            Problem problem = ProblemType.REQUEST_TIMEOUT.createProblem(
-                    "a request must arrive completely within " + requestTimeout.toMillis() + " ms");
-            requestTimer =
-                    context.executor().schedule(() -> abortConnection(problem), requestTimeout.toNanos(), NANOSECONDS);
+            requestTimer = context.executor()
+                    .schedule(
+                            () -> abortConnection(limits.createTimeoutProblem()),
+                            limits.requestTimeout().toNanos(),
+                            NANOSECONDS);
         }
     }
 
@@ -148,8 +142,14 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
-            LOG.warn("Closing the API connection from {}", channel.remoteAddress(), cause);
+        closeAfterFailure(context, cause);
+    }
+
+    static void closeAfterFailure(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException
+                || cause instanceof Http2Exception
+                || cause.getCause() instanceof SSLException)) {
+            LOG.warn("Closing the API connection from {}", context.channel().remoteAddress(), cause);
         }
         var _ = context.close();
     }
@@ -164,11 +164,6 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void receiveHead(HttpRequest head) {
-        String uri = head.uri();
-        QueryStringDecoder target = new QueryStringDecoder(
-                uri.startsWith("/") ? uri : ORIGIN_PATTERN.matcher(uri).replaceFirst("/"));
-        Router.Match match = router.matchPath(target.rawPath());
-        Route route = match.routesByMethod().get(head.method());
         Role role = server.authenticateRequest(channel, head.headers().get(HttpHeaderNames.AUTHORIZATION));
 
         if (role == null && responses.size() > 0) {
@@ -179,35 +174,19 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (responses.size() >= MAX_PIPELINED_REQUEST_COUNT) {
             sendLastResponse(ProblemType.TOO_MANY_REQUESTS.createProblem(
                     "a connection may have at most " + MAX_PIPELINED_REQUEST_COUNT + " unanswered requests"));
-        } else if (role == null && (route == null || route.requiredRole() != null)) {
-            Problem problem = ProblemType.UNAUTHORIZED.createProblem(
-                    "the API token is missing or wrong; expected 'Authorization: Bearer TOKEN'");
-            rejectRequest(
-                    head,
-                    responder -> responder
-                            .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer")
-                            .sendProblem(problem));
-        } else if (match.routesByMethod().isEmpty()) {
-            Problem problem = ProblemType.ROUTE_NOT_FOUND.createProblem("no route matches " + target.rawPath());
-            rejectRequest(head, responder -> responder.sendProblem(problem));
-        } else if (route == null) {
-            String methods = match.routesByMethod().keySet().stream()
-                    .map(HttpMethod::name)
-                    .collect(Collectors.joining(", "));
-            Problem problem =
-                    ProblemType.METHOD_NOT_ALLOWED.createProblem("expected " + methods + ", got " + head.method());
-            rejectRequest(
-                    head,
-                    responder ->
-                            responder.withHeader(HttpHeaderNames.ALLOW, methods).sendProblem(problem));
-        } else if (route.requiredRole() == Role.OPERATOR && role != Role.OPERATOR) {
-            Problem problem = ProblemType.FORBIDDEN.createProblem(
-                    "the token is read-only, and this request needs an operator token");
-            rejectRequest(head, responder -> responder.sendProblem(problem));
-        } else if (HttpUtil.getContentLength(head, 0L) > route.maxBodyBytes()) {
-            rejectOversizedBody(head, route);
+            return;
+        }
+        IncomingRequest request = new IncomingRequest(
+                server.getRouter(),
+                head.method(),
+                head.uri(),
+                head.headers()::get,
+                role,
+                HttpUtil.getContentLength(head, 0L));
+        if (request.isRejected()) {
+            rejectRequest(head, request);
         } else {
-            partialRequest = new PartialRequest(head, target, match.encodedId(), route, new ByteArrayOutputStream(0));
+            partialRequest = new PartialRequest(head, request);
             // Behind pipelined requests it would be out of order; the client then sends the body after a delay.
             if (HttpUtil.is100ContinueExpected(head) && responses.size() == 0) {
                 var _ = channel.writeAndFlush(
@@ -217,15 +196,14 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void receiveContent(ByteBuf content) {
-        PartialRequest request = partialRequest;
-        if (request == null) {
+        PartialRequest partial = partialRequest;
+        if (partial == null) {
             return;
         }
-        if (request.body().size() + content.readableBytes() > request.route().maxBodyBytes()) {
+        partial.request().appendContent(content);
+        if (partial.request().isRejected()) {
             partialRequest = null;
-            rejectOversizedBody(request.head(), request.route());
-        } else {
-            request.body().writeBytes(ByteBufUtil.getBytes(content));
+            rejectRequest(partial.head(), partial.request());
         }
     }
 
@@ -235,28 +213,16 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         receivingRequest = false;
         cancelRequestTimer();
         if (received != null) {
-            ApiRequest request = new ApiRequest(
-                    received.head().headers(),
-                    received.target(),
-                    received.encodedId(),
-                    received.body().toByteArray(),
-                    ApiRequest.readArrivalNanos(channel));
-            addExchange(received.head(), responder -> received.route().handler().accept(request, responder));
+            addExchange(received.head(), received.request().createHandler(ApiRequest.readArrivalNanos(channel)));
         }
     }
 
-    private void rejectOversizedBody(HttpRequest head, Route route) {
-        Problem problem = ProblemType.BODY_TOO_LARGE.createProblem(
-                "the request body must be at most " + route.maxBodyBytes() + " bytes");
-        rejectRequest(head, responder -> responder.sendProblem(problem));
-    }
-
-    private void rejectRequest(HttpRequest head, Consumer<Responder> handler) {
+    private void rejectRequest(HttpRequest head, IncomingRequest request) {
         if (HttpUtil.is100ContinueExpected(head)) {
             // The body may or may not follow, so the start of the next request is unknown.
             HttpUtil.setKeepAlive(head, false);
         }
-        addExchange(head, handler);
+        addExchange(head, request.createHandler(System.nanoTime()));
     }
 
     private void sendLastResponse(Problem problem) {
@@ -277,10 +243,23 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    /** Removing {@code decoder} passes its unread input, which starts with the preface, to the next handler. */
+    private void switchToHttp2(RequestDecoder decoder) {
+        cancelRequestTimer();
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+        ChannelPipeline pipeline = channel.pipeline();
+        if (pipeline.get(CloseNotifyDelayHandler.class) != null) {
+            pipeline.remove(CloseNotifyDelayHandler.class);
+        }
+        pipeline.remove(this).remove(HttpResponseEncoder.class);
+        var _ = new Http2ApiConnection(server, channel, limits);
+        pipeline.remove(decoder);
+    }
+
     private HttpDecoderConfig createDecoderConfig() {
         return new HttpDecoderConfig()
-                .setMaxInitialLineLength(4 << 10)
-                .setMaxHeaderSize(8 << 10)
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setHeadersFactory(limitHeaderCount(DefaultHttpHeadersFactory.headersFactory()))
                 .setTrailersFactory(limitHeaderCount(DefaultHttpHeadersFactory.trailersFactory()));
     }
@@ -296,6 +275,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Reports the first bytes of a request, for which the decoder emits nothing until the headers are complete. */
     private final class RequestDecoder extends HttpRequestDecoder {
+        private boolean versionKnown;
+
         RequestDecoder() {
             super(createDecoderConfig());
         }
@@ -309,7 +290,13 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf buffer, List<Object> messages) throws Exception {
             receivingRequest = true;
-            super.decode(context, buffer, messages);
+            int prefixLength = Math.min(buffer.readableBytes(), HTTP2_PREFACE.readableBytes());
+            if (versionKnown || !ByteBufUtil.equals(buffer, buffer.readerIndex(), HTTP2_PREFACE, 0, prefixLength)) {
+                versionKnown = true;
+                super.decode(context, buffer, messages);
+            } else if (prefixLength == HTTP2_PREFACE.readableBytes() && !closing) {
+                switchToHttp2(this);
+            }
         }
     }
 }

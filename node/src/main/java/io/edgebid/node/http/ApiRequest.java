@@ -7,25 +7,31 @@ import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.Json;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A completely received request. Its methods throw {@link ApiException} for invalid input. */
 public final class ApiRequest {
     private static final int MAX_AGE_MS = 2_000;
 
-    private final HttpHeaders headers;
+    /** Looks up a header by its name, in any letter case. */
+    interface HeaderSource {
+        @Nullable
+        String findHeader(CharSequence name);
+    }
+
+    private final HeaderSource headers;
     private final QueryStringDecoder target;
     private final String encodedId;
     private final byte[] body;
     private final long receivedNanos;
 
-    ApiRequest(HttpHeaders headers, QueryStringDecoder target, String encodedId, byte[] body, long receivedNanos) {
+    ApiRequest(HeaderSource headers, QueryStringDecoder target, String encodedId, byte[] body, long receivedNanos) {
         this.headers = headers;
         this.target = target;
         this.encodedId = encodedId;
@@ -84,13 +90,13 @@ public final class ApiRequest {
 
     /** Returns an empty string if the client sent no key. */
     public String parseIdempotencyKey() {
-        String key = headers.get(ApiHeaders.IDEMPOTENCY_KEY);
+        String key = headers.findHeader(ApiHeaders.IDEMPOTENCY_KEY);
         return key == null ? "" : validateInput(() -> ApiLimits.checkIdempotencyKey(key));
     }
 
     /** Returns the age that the client states plus the time since the request arrived. */
     public long computeAgeNanos() {
-        String text = headers.get(ApiHeaders.REQUEST_AGE_MS);
+        String text = headers.findHeader(ApiHeaders.REQUEST_AGE_MS);
         int statedMs = text == null ? 0 : parseInteger(ApiHeaders.REQUEST_AGE_MS, text, 0, MAX_AGE_MS);
         return TimeUnit.MILLISECONDS.toNanos(statedMs) + System.nanoTime() - receivedNanos;
     }

@@ -1,5 +1,6 @@
 package io.edgebid.node.http;
 
+import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
 import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.config.TokenFile.Role;
@@ -30,6 +31,11 @@ public final class ApiServer extends ChannelInitializer<Channel> {
      */
     record Limits(int maxConnectionCount, Duration requestTimeout, Duration idleTimeout) {
         static final Limits DEFAULT = new Limits(8_192, Duration.ofSeconds(10), Duration.ofMinutes(5));
+
+        Problem createTimeoutProblem() {
+            return ProblemType.REQUEST_TIMEOUT.createProblem(
+                    "a request must arrive completely within " + requestTimeout.toMillis() + " ms");
+        }
     }
 
     private final NodeService service;
@@ -109,7 +115,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
             tls.setCloseNotifyFlushTimeoutMillis(1);
             channel.pipeline().addLast(tls);
         }
-        ApiConnection connection = new ApiConnection(this, channel, router, limits);
+        ApiConnection connection = new ApiConnection(this, channel, limits);
         if (connectionCount >= limits.maxConnectionCount()) {
             connection.abortConnection(ProblemType.TOO_MANY_CONNECTIONS.createProblem(
                     "a node accepts at most " + limits.maxConnectionCount() + " connections"));

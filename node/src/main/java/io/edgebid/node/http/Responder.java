@@ -1,28 +1,54 @@
 package io.edgebid.node.http;
 
+import io.edgebid.api.ApiException;
+import io.edgebid.api.ApiHeaders;
 import io.edgebid.api.Problem;
+import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.Json;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends the one response to a request. */
 public final class Responder {
-    private final ResponseQueue queue;
-    private final HttpRequest head;
-    private final HttpHeaders headers = new DefaultHttpHeaders();
+    private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
+    private static final AsciiString LEADER_HEADER = AsciiString.cached(ApiHeaders.LEADER);
+    private static final AsciiString TRUE = AsciiString.cached("true");
+    private static final AsciiString FALSE = AsciiString.cached("false");
 
-    Responder(ResponseQueue queue, HttpRequest head) {
-        this.queue = queue;
-        this.head = head;
+    /** Encodes one response for one version of HTTP. It omits the body of a response to HEAD. */
+    interface Writer {
+        void setHeader(CharSequence name, CharSequence value);
+
+        void writeResponse(HttpResponseStatus status, byte[] body);
+
+        /** Writes status 200 and the headers. */
+        ResponseStream startStream();
+    }
+
+    private final ApiServer server;
+    private final Writer writer;
+
+    private Responder(ApiServer server, Writer writer) {
+        this.server = server;
+        this.writer = writer;
+    }
+
+    /** Runs {@code handler}, and responds in its place if it throws. */
+    static void runHandler(Consumer<Responder> handler, ApiServer server, Writer writer) {
+        Responder responder = new Responder(server, writer);
+        try {
+            handler.accept(responder);
+        } catch (ApiException e) {
+            responder.sendProblem(e.getProblem());
+        } catch (RuntimeException e) {
+            LOG.error("An API request failed", e);
+            responder.sendProblem(ProblemType.INTERNAL_ERROR.createProblem("the node's log has the cause"));
+        }
     }
 
     public void sendJson(Object body) {
@@ -38,25 +64,26 @@ public final class Responder {
     }
 
     public void sendBody(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-        headers.set(HttpHeaderNames.CONTENT_TYPE, contentType).setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        queue.writeResponse(
-                head,
-                new DefaultFullHttpResponse(
-                        HttpVersion.HTTP_1_1,
-                        status,
-                        Unpooled.wrappedBuffer(body),
-                        headers,
-                        EmptyHttpHeaders.INSTANCE));
+        setCommonHeaders(status, contentType);
+        writer.setHeader(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(body.length));
+        writer.writeResponse(status, body);
     }
 
     /** Sends status 200 and returns the body, whose length is not known yet. */
     public ResponseStream startStream(String contentType) {
-        headers.set(HttpHeaderNames.CONTENT_TYPE, contentType);
-        return queue.startStream(head, new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
+        setCommonHeaders(HttpResponseStatus.OK, contentType);
+        return writer.startStream();
     }
 
     public Responder withHeader(CharSequence name, String value) {
-        headers.set(name, value);
+        writer.setHeader(name, value);
         return this;
+    }
+
+    private void setCommonHeaders(HttpResponseStatus status, CharSequence contentType) {
+        server.getRouter().getObserver().onResponse(status.code());
+        writer.setHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
+        writer.setHeader(LEADER_HEADER, server.isLeader() ? TRUE : FALSE);
+        writer.setHeader(HttpHeaderNames.DATE, HttpDate.getCurrentText());
     }
 }

@@ -1,49 +1,44 @@
 package io.edgebid.node.http;
 
-import io.edgebid.api.ApiException;
-import io.edgebid.api.ApiHeaders;
-import io.edgebid.api.ProblemType;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Runs the requests of one connection one at a time, as RFC 9112 requires of pipelined requests with side effects.
+ * Runs the requests of one HTTP/1 connection one at a time, as RFC 9112 requires of pipelined requests with side effects.
  * Each starts once the previous response is written, so a client that does not read accumulates no responses.
  */
 final class ResponseQueue {
-    private static final Logger LOG = LoggerFactory.getLogger(ResponseQueue.class);
-    private static final AsciiString LEADER_HEADER = AsciiString.cached(ApiHeaders.LEADER);
-
-    private record Exchange(HttpRequest head, Consumer<Responder> handler) {}
-
+    private final ApiServer server;
     private final Channel channel;
-    private final BooleanSupplier leadership;
-    private final ApiObserver observer;
     private final Queue<Exchange> exchanges = new ArrayDeque<>(1);
     private Runnable emptyCallback = () -> {};
     private boolean inputEnded;
     private boolean outputEnded;
 
-    ResponseQueue(Channel channel, BooleanSupplier leadership, ApiObserver observer) {
-        this.observer = observer;
+    ResponseQueue(ApiServer server, Channel channel) {
+        this.server = server;
         this.channel = channel;
-        this.leadership = leadership;
     }
 
     int size() {
@@ -53,7 +48,7 @@ final class ResponseQueue {
     void addExchange(HttpRequest head, Consumer<Responder> handler) {
         exchanges.add(new Exchange(head, handler));
         if (exchanges.size() == 1) {
-            startExchange(exchanges.element());
+            exchanges.element().start();
         }
     }
 
@@ -70,55 +65,11 @@ final class ResponseQueue {
         }
     }
 
-    private void startExchange(Exchange exchange) {
-        Responder responder = new Responder(this, exchange.head());
-        try {
-            exchange.handler().accept(responder);
-        } catch (ApiException e) {
-            responder.sendProblem(e.getProblem());
-        } catch (RuntimeException e) {
-            LOG.error("An API request failed", e);
-            responder.sendProblem(ProblemType.INTERNAL_ERROR.createProblem("the node's log has the cause"));
-        }
-    }
-
-    void writeResponse(HttpRequest head, FullHttpResponse response) {
-        startResponse(head, response);
-        if (head.method().equals(HttpMethod.HEAD)) {
-            response.content().clear();
-        }
-        channel.writeAndFlush(response).addListener(write -> finishExchange(head, write.isSuccess()));
-    }
-
-    ResponseStream startStream(HttpRequest head, HttpResponse response) {
-        if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-            // HTTP/1.0 has no chunks, so only closing the connection ends the body.
-            HttpUtil.setKeepAlive(head, false);
-        } else if (!head.method().equals(HttpMethod.HEAD)) {
-            HttpUtil.setTransferEncodingChunked(response, true);
-        }
-        startResponse(head, response);
-        channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        ResponseStream stream = new ResponseStream(channel, write -> finishExchange(head, write.isSuccess()));
-        if (head.method().equals(HttpMethod.HEAD)) {
-            stream.end();
-        }
-        return stream;
-    }
-
-    private void startResponse(HttpRequest head, HttpResponse response) {
-        observer.onResponse(response.status().code());
-        HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), HttpUtil.isKeepAlive(head));
-        response.headers()
-                .add(LEADER_HEADER, String.valueOf(leadership.getAsBoolean()))
-                .add(HttpHeaderNames.DATE, HttpDate.getCurrentText());
-    }
-
     private void finishExchange(HttpRequest head, boolean written) {
         if (written && HttpUtil.isKeepAlive(head)) {
             exchanges.remove();
             if (!exchanges.isEmpty()) {
-                startExchange(exchanges.element());
+                exchanges.element().start();
             } else if (inputEnded) {
                 var _ = channel.close();
             } else {
@@ -133,6 +84,75 @@ final class ResponseQueue {
             });
         } else {
             var _ = channel.close();
+        }
+    }
+
+    private final class Exchange implements Responder.Writer, ResponseStream.Sink {
+        private final HttpRequest head;
+        private final Consumer<Responder> handler;
+        private final HttpHeaders headers = new DefaultHttpHeaders();
+
+        Exchange(HttpRequest head, Consumer<Responder> handler) {
+            this.head = head;
+            this.handler = handler;
+        }
+
+        void start() {
+            Responder.runHandler(handler, server, this);
+        }
+
+        @Override
+        public void setHeader(CharSequence name, CharSequence value) {
+            headers.set(name, value);
+        }
+
+        @Override
+        public void writeResponse(HttpResponseStatus status, byte[] body) {
+            HttpUtil.setKeepAlive(headers, head.protocolVersion(), HttpUtil.isKeepAlive(head));
+            ByteBuf content =
+                    head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body);
+            writeLastPart(new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE));
+        }
+
+        @Override
+        public ResponseStream startStream() {
+            HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers);
+            if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+                // HTTP/1.0 has no chunks, so only closing the connection ends the body.
+                HttpUtil.setKeepAlive(head, false);
+            } else if (!head.method().equals(HttpMethod.HEAD)) {
+                HttpUtil.setTransferEncodingChunked(response, true);
+            }
+            HttpUtil.setKeepAlive(headers, head.protocolVersion(), HttpUtil.isKeepAlive(head));
+            channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            ResponseStream stream = new ResponseStream(channel.eventLoop(), this);
+            ChannelFutureListener closeListener = _ -> stream.markClosed();
+            channel.closeFuture().addListener(closeListener);
+            stream.onClose(() -> channel.closeFuture().removeListener(closeListener));
+            if (head.method().equals(HttpMethod.HEAD)) {
+                stream.end();
+            }
+            return stream;
+        }
+
+        @Override
+        public ChannelFuture writeContent(byte[] content) {
+            return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(content)));
+        }
+
+        @Override
+        public void endBody() {
+            writeLastPart(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+
+        @Override
+        public void abortBody() {
+            var _ = channel.close();
+        }
+
+        private void writeLastPart(LastHttpContent part) {
+            channel.writeAndFlush(part).addListener(write -> finishExchange(head, write.isSuccess()));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
@@ -109,7 +110,10 @@ public final class PeerTls {
         // Lazy, since an API on loopback never needs it.
         if (apiContext == null) {
             try {
-                apiContext = buildContext(SslContextBuilder.forServer(key, chain));
+                apiContext = buildContext(
+                        SslContextBuilder.forServer(key, chain),
+                        ApplicationProtocolNames.HTTP_2,
+                        ApplicationProtocolNames.HTTP_1_1);
             } catch (SSLException e) {
                 throw new UncheckedIOException(e);
             }
@@ -178,17 +182,17 @@ public final class PeerTls {
 
     private static SslContext buildPeerContext(
             SslContextBuilder builder, X509Certificate[] authorities, SslProvider provider) throws SSLException {
-        return buildContext(builder.sslProvider(provider)
-                .trustManager(authorities)
+        return buildContext(builder.sslProvider(provider).trustManager(authorities), PROTOCOL);
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder, String... applicationProtocols)
+            throws SSLException {
+        return builder.protocols("TLSv1.3")
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,
                         ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                         ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                        PROTOCOL)));
-    }
-
-    private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-        return builder.protocols("TLSv1.3")
+                        applicationProtocols))
                 // The key store exists only in memory, where PKCS12's key derivation would protect nothing.
                 .keyStoreType("JKS")
                 .option(OpenSslContextOption.USE_TASKS, false)
