@@ -74,7 +74,6 @@ class SecuredCityTest {
             }
         }
         client = new SiteClient(transport, operator);
-        client.openConnections(4).join();
         for (int index = 0; index < TASK_COUNT; index++) {
             TaskSubmission task = new TaskSubmission(
                     "t" + index, TaskKind.CAMERA, "m", 1, 512, 1, 5_000, 3_600, null, null, null, null, null, null);
@@ -144,6 +143,22 @@ class SecuredCityTest {
     }
 
     @Test
+    void answersABurstOverOneConnection() throws IOException {
+        URI url = operator.nodeUrls().getFirst();
+        double initialCount = readConnectionCount(url);
+        SiteClient newClient = createClient("a", url, operator.authorityPem());
+
+        List<CompletableFuture<TaskStatus>> statuses = IntStream.range(0, 300)
+                .mapToObj(index -> newClient.getTask("t" + index % TASK_COUNT))
+                .toList();
+
+        assertThat(statuses)
+                .map(CompletableFuture::join)
+                .allMatch(status -> status.id().startsWith("t"));
+        assertThat(readConnectionCount(url)).isLessThanOrEqualTo(initialCount + 1);
+    }
+
+    @Test
     void refusesTheCertificateOfAnotherSiteOrCity() {
         SiteClient misdirected = createClient("a", otherSite.nodeUrls().getFirst(), operator.authorityPem());
         assertThatThrownBy(() -> misdirected.getHealth().join())
@@ -183,6 +198,15 @@ class SecuredCityTest {
                     .allSatisfy(selector ->
                             assertThat(prometheus.runQuery(selector)).isNotEmpty());
         }
+    }
+
+    private double readConnectionCount(URI url) throws IOException {
+        return sendRequest(url, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer " + reader.token() + "\r\n\r\n")
+                .lines()
+                .filter(line -> line.startsWith("edgebid_api_connections"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void sendInvalidRequests(URI url) throws IOException {

@@ -199,7 +199,10 @@ final class Http2Session extends Http2EventAdapter {
         if (channel.isActive() && !connection.goAwaySent()) {
             Exchange exchange = exchangesByStreamId.remove(stream.id());
             if (exchange != null) {
-                exchange.response.tryFailure(new IOException("the request's stream was reset"));
+                IOException failure = new IOException("the request's stream was reset");
+                // The node closed an idle connection while the request was in transit.
+                exchange.response.tryFailure(
+                        reused && connection.goAwayReceived() ? new StaleConnectionException(failure) : failure);
             }
         }
     }

@@ -61,8 +61,11 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = Scenario.read(scenarioDirectory);
-        Benchmark benchmark =
-                new Benchmark(scenario, new OutputDirectory(output, overwrite.enabled), outputOptions::printProgress);
+        Benchmark benchmark = new Benchmark(
+                scenario,
+                new OutputDirectory(output, overwrite.enabled),
+                outputOptions::printProgress,
+                /* connectsAhead= */ !clusterOptions.apiTls);
         if (clusterDirectory == null) {
             RunRecord record = benchmark.runOnNewCluster(
                     launchOptions.createLauncher(outputOptions), clusterOptions.createSpec(scenario.city()));
@@ -79,7 +82,8 @@ public final class BenchCommand implements Callable<Integer> {
 
     private void rejectNodeOptions() {
         for (var option : spec.commandLine().getParseResult().matchedOptions()) {
-            if (!Set.of("--output", "--overwrite", "--cluster", "--json").contains(option.longestName())) {
+            if (!Set.of("--output", "--overwrite", "--cluster", "--api-tls", "--json")
+                    .contains(option.longestName())) {
                 throw new IllegalArgumentException(
                         option.longestName() + " cannot change the running nodes of --cluster");
             }

@@ -26,6 +26,12 @@ final class ClusterOptions {
     @Nullable
     Path executorFile;
 
+    @Option(
+            names = "--api-tls",
+            description = "Listen on every interface, and so serve the API over TLS, as installed nodes do. "
+                    + "With it, bench opens no connections before the clock starts.")
+    boolean apiTls;
+
     @Mixin
     NegotiationOptions negotiation = new NegotiationOptions();
 
@@ -34,6 +40,6 @@ final class ClusterOptions {
                 ? null
                 : VersionedFiles.readUnversioned(executorFile, ProcessExecutorConfig.class)
                         .resolveWorkingDirectory(executorFile.resolveSibling(""));
-        return new ClusterSpec(city, city.toDirectory(processesPerSite), negotiation.toOverrides(), executor);
+        return new ClusterSpec(city, city.toDirectory(processesPerSite), negotiation.toOverrides(), executor, apiTls);
     }
 }

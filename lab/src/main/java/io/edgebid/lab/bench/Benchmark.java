@@ -16,8 +16,16 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
-/** One run of a scenario on real nodes, recorded in {@code output}. */
-public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<String> progress) {
+/**
+ * One run of a scenario on real nodes, recorded in {@code output}.
+ *
+ * @param connectsAhead otherwise the timed requests find no open connection and no known leader
+ */
+public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<String> progress, boolean connectsAhead) {
+    public Benchmark(Scenario scenario, OutputDirectory output, Consumer<String> progress) {
+        this(scenario, output, progress, /* connectsAhead= */ true);
+    }
+
     /** Starts the city on this host, replays the scenario and stops the city. A node that exits fails the run. */
     public RunRecord runOnNewCluster(ClusterLauncher launcher, ClusterSpec spec)
             throws IOException, InterruptedException {
@@ -40,8 +48,8 @@ public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<Stri
 
     public DriverRun replayScenario(Cluster cluster) {
         ClusterManifest manifest = ClusterManifest.read(cluster.getDirectory().root());
-        DriverRun run =
-                LoadDriver.replayScenario(scenario, manifest, cluster, progress, result -> result.write(output.path()));
+        DriverRun run = LoadDriver.replayScenario(
+                scenario, manifest, cluster, progress, connectsAhead, result -> result.write(output.path()));
         cluster.checkNodesAlive();
         return run;
     }
@@ -71,6 +79,7 @@ public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<Stri
                     manifest,
                     cluster,
                     progress,
+                    connectsAhead,
                     result -> result.withHosts(clocks).write(output.path()));
             run.withHosts(clocks.stream()
                             .map(clock -> includeDrift(clock, cluster))

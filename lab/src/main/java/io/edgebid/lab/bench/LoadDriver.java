@@ -55,6 +55,8 @@ final class LoadDriver implements ReplayTarget {
     private final ClusterManifest manifest;
     private final FaultControl faultControl;
     private final Consumer<String> progress;
+    private final boolean connectsAhead;
+    private final ClientTransport transport;
     private final ScheduledExecutorService replayExecutor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("replay").daemon().factory());
     private final ExecutorService faultExecutor = Executors.newCachedThreadPool(
@@ -71,12 +73,19 @@ final class LoadDriver implements ReplayTarget {
             ClusterManifest manifest,
             FaultControl faultControl,
             Consumer<String> progress,
+            boolean connectsAhead,
             ClientTransport transport) {
         this.scenario = scenario;
         this.manifest = manifest;
         this.faultControl = faultControl;
         this.progress = progress;
         this.nodeClients = manifest.createNodeClients(transport);
+        this.connectsAhead = connectsAhead;
+        this.transport = transport;
+        createSiteClients();
+    }
+
+    private void createSiteClients() {
         for (String site : manifest.listSites()) {
             siteClients.put(site, new SiteClient(transport, manifest.getSiteAccess(site)));
         }
@@ -92,10 +101,11 @@ final class LoadDriver implements ReplayTarget {
             ClusterManifest manifest,
             FaultControl faultControl,
             Consumer<String> progress,
+            boolean connectsAhead,
             Consumer<DriverRun> runWriter) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_TRANSPORT_THREAD_COUNT);
         try (ClientTransport transport = new ClientTransport(threadCount)) {
-            LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, transport);
+            LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, connectsAhead, transport);
             try {
                 return driver.runReplay(run -> {
                     // After an overload, the connections may hold every file descriptor.
@@ -235,11 +245,16 @@ final class LoadDriver implements ReplayTarget {
         return Math.toIntExact(Math.ceilDiv(hostCount * Runtime.getRuntime().availableProcessors(), Site.VOTER_COUNT));
     }
 
-    /** The preload has warmed the driver's request path; this keeps connection set-up and GC out of the waits. */
+    /** The preload has warmed the driver's request path; this keeps GC, and by default connection set-up, out of the waits. */
     @Override
     public void prepareTimedEvents(Runnable onPrepared) {
+        if (!connectsAhead) {
+            // New clients have none of the preload's connections and TLS sessions.
+            createSiteClients();
+        }
         Stream<CompletableFuture<?>> connections = scenario.timedEvents().stream()
                 .flatMap(event -> event instanceof Request request ? Stream.of(request.site()) : Stream.empty())
+                .filter(_ -> connectsAhead)
                 .distinct()
                 .map(site -> requireNonNull(siteClients.get(site)).openConnections(1));
         deliverResult(combineAll(connections), _ -> {

@@ -74,6 +74,8 @@ public final class ClusterLauncher {
             }
             Map<NodeId, NodeAddress> addresses =
                     ports.reserveAddresses(nodes, directory.root().toString().hashCode());
+            addresses.replaceAll((_, address) -> NodeAddress.ofConsecutivePorts(
+                    address.host(), spec.getListenHost(address.host()), address.peerPort()));
             new ClusterGenerator(spec, addresses, token).writeHost(directory, nodes);
             return launchNodes(directory, newSessions, ReadinessMonitor.Stage.CONNECTED);
         }

@@ -55,7 +55,8 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
             int port = firstPort + index / hosts.size() * NodeAddress.PORTS_PER_NODE;
             addresses.put(
                     nodes.get(index),
-                    NodeAddress.ofConsecutivePorts(host, listenHost == null ? host : listenHost, port));
+                    NodeAddress.ofConsecutivePorts(
+                            host, listenHost == null ? spec.getListenHost(host) : listenHost, port));
             nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(nodes.get(index));
         }
         ClusterGenerator generator = new ClusterGenerator(spec, addresses, TokenFile.generateToken());

@@ -32,7 +32,7 @@ class LoadDriverTest {
                     "secret", List.of(new ClusterManifest.Node("a", List.of(0), url, null, null, null)), null);
             try (RemoteCluster cluster = new RemoteCluster(manifest)) {
                 assertThatThrownBy(() -> LoadDriver.replayScenario(
-                                scenario, manifest, cluster, _ -> {}, run -> run.write(output)))
+                                scenario, manifest, cluster, _ -> {}, true, run -> run.write(output)))
                         .hasMessageContaining(url.toString());
             }
         }

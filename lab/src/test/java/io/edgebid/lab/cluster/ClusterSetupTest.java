@@ -145,6 +145,6 @@ class ClusterSetupTest {
                         City.CitySite.of("site-" + index, null, 1, List.of(new City.MachineGroup(machineCount, 1, 1))))
                 .toList();
         City city = new City(null, sites, List.of());
-        return new ClusterSpec(city, city.toDirectory(City.PROCESS_PER_MACHINE), null, null);
+        return new ClusterSpec(city, city.toDirectory(City.PROCESS_PER_MACHINE), null, null, false);
     }
 }

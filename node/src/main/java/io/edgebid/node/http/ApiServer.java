@@ -38,6 +38,11 @@ public final class ApiServer extends ChannelInitializer<Channel> {
         }
     }
 
+    /** {@code clientHandlerFactory} serves only the warm-up, and must accept this server's certificate. */
+    public record Tls(
+            Function<ByteBufAllocator, SslHandler> serverHandlerFactory,
+            Function<ByteBufAllocator, SslHandler> clientHandlerFactory) {}
+
     private final NodeService service;
     private final Limits limits;
     private final Router router;
@@ -50,10 +55,21 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     private @Nullable Function<ByteBufAllocator, SslHandler> tlsHandlerFactory;
     private int connectionCount;
 
-    /** Blocks while it warms up the request path, without calling {@code service}. */
     public ApiServer(TokenFile tokens, NodeService service) {
+        this(tokens, service, (Tls) null);
+    }
+
+    /**
+     * Blocks while it warms up the request path, without calling {@code service}.
+     *
+     * @param tls null to serve plain HTTP
+     */
+    public ApiServer(TokenFile tokens, NodeService service, @Nullable Tls tls) {
         this(tokens, service, Limits.DEFAULT);
-        ApiWarmUp.exerciseRequestPath();
+        if (tls != null) {
+            requireTls(tls.serverHandlerFactory());
+        }
+        ApiWarmUp.exerciseRequestPath(tls);
     }
 
     ApiServer(TokenFile tokens, NodeService service, Limits limits) {
@@ -68,7 +84,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     }
 
     /** Serves every later connection over TLS only. */
-    public void requireTls(Function<ByteBufAllocator, SslHandler> handlerFactory) {
+    void requireTls(Function<ByteBufAllocator, SslHandler> handlerFactory) {
         tlsHandlerFactory = handlerFactory;
     }
 

@@ -22,14 +22,16 @@ import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests through an in-memory server with fixed replies. A burst may be a node's first traffic, and would
  * otherwise pay for class loading, Jackson's introspection and interpreted code (journal/http-server.md).
  */
 final class ApiWarmUp implements NodeService {
-    private static final int REQUESTS_PER_ROUND = 8;
+    private static final int REQUESTS_PER_ROUND = 4;
 
     private static final Answer PLACED = Answer.newBuilder()
             .setOutcome(Outcome.OUTCOME_PLACED)
@@ -42,9 +44,13 @@ final class ApiWarmUp implements NodeService {
 
     private ApiWarmUp() {}
 
-    static void exerciseRequestPath() {
-        EmbeddedChannel channel = new EmbeddedChannel(
-                new ApiServer(TokenFile.ofOperator("token"), new ApiWarmUp(), ApiServer.Limits.DEFAULT));
+    /** With {@code tls}, each round also has a handshake. */
+    static void exerciseRequestPath(ApiServer.@Nullable Tls tls) {
+        EmbeddedChannel channel = new EmbeddedChannel(createServer());
+        ApiServer http2Server = createServer();
+        if (tls != null) {
+            http2Server.requireTls(tls.serverHandlerFactory());
+        }
         TaskSubmission task =
                 new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1, 1, 1, 1, 1, null, null, null);
         String submission = Json.toText(task);
@@ -53,12 +59,23 @@ final class ApiWarmUp implements NodeService {
         sendRequest(channel, "GET /v1/site", "", 200);
         sendRequest(channel, "GET /v1/holds", "", 503);
         JitWarmUp.repeatRounds(_ -> {
-            for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
-                sendRequest(channel, "POST /v1/tasks", submission, 200);
-                sendRequest(channel, "POST /v1/tasks/task/offload", "", 200);
+            SslHandler clientTls =
+                    tls == null ? null : tls.clientHandlerFactory().apply(channel.alloc());
+            try (Http2WarmUp http2 = new Http2WarmUp(http2Server, clientTls)) {
+                for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
+                    sendRequest(channel, "POST /v1/tasks", submission, 200);
+                    sendRequest(channel, "POST /v1/tasks/task/offload", "", 200);
+                    http2.addRequest("/v1/tasks", submission);
+                    http2.addRequest("/v1/tasks/task/offload", "");
+                    http2.exchangeFrames();
+                }
             }
         });
         channel.finishAndReleaseAll();
+    }
+
+    private static ApiServer createServer() {
+        return new ApiServer(TokenFile.ofOperator("token"), new ApiWarmUp(), ApiServer.Limits.DEFAULT);
     }
 
     private static void sendRequest(EmbeddedChannel channel, String methodAndPath, String body, int expectedStatus) {

@@ -32,6 +32,7 @@ import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
     static final int MAX_UNAUTHENTICATED_STREAM_COUNT = 100;
 
     static final int MAX_STREAM_COUNT = 8_192;
-    /** Incomplete request bodies and unsent response bodies together. */
+    /** The headers of open streams, incomplete request bodies and unsent response bodies together. */
     static final int MAX_BUFFERED_BYTES = 64 << 20;
 
     static final int MAX_UNAUTHENTICATED_BUFFERED_BYTES = 128 << 10;
@@ -52,6 +53,9 @@ final class Http2ApiConnection extends Http2EventAdapter {
     private static final int RECEIVE_WINDOW_INCREMENT_BYTES = 4 << 20;
 
     private static final int MAX_RESPONSES_PER_FLUSH = 64;
+    /** As RFC 9113 counts the size of a header list. */
+    private static final int HEADER_OVERHEAD_BYTES = 32;
+
     private static final long UNKNOWN_SEND_TIME = -1;
 
     private final ApiServer server;
@@ -74,6 +78,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
         final IncomingRequest request;
         final Http2Exchange exchange;
         final long startNanos = System.nanoTime();
+        int headerBytes;
         long sentMs = UNKNOWN_SEND_TIME;
 
         StreamRequest(IncomingRequest request, Http2Exchange exchange) {
@@ -163,6 +168,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
         StreamRequest current = stream.getProperty(requestKey);
         if (current != null) {
             removeIncompleteRequest(current);
+            countBufferedBytes(-current.headerBytes);
             current.exchange.markClosed();
         }
     }
@@ -187,6 +193,10 @@ final class Http2ApiConnection extends Http2EventAdapter {
                 request,
                 new Http2Exchange(
                         context, codec.encoder(), streamId, method.equals(HttpMethod.HEAD), this::countBufferedBytes));
+        for (Map.Entry<CharSequence, CharSequence> header : headers) {
+            created.headerBytes += header.getKey().length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
+        }
+        countBufferedBytes(created.headerBytes);
         String sentText = headerSource.findHeader(ApiHeaders.SENT_MS);
         if (sentText != null && !request.isRejected()) {
             try {

@@ -111,10 +111,11 @@ public final class NodeServer {
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
-        apiServer = new ApiServer(loaded.tokens(), service);
-        if (!config.apiListenAddress().getAddress().isLoopbackAddress()) {
-            apiServer.requireTls(allocator -> loaded.tls().createApiHandler(allocator));
-        }
+        ApiServer.Tls apiTls = new ApiServer.Tls(
+                allocator -> loaded.tls().createApiHandler(allocator),
+                allocator -> loaded.tls().createHandler(allocator, /* client= */ true));
+        boolean loopback = config.apiListenAddress().getAddress().isLoopbackAddress();
+        apiServer = new ApiServer(loaded.tokens(), service, loopback ? null : apiTls);
         apiServer
                 .getRouter()
                 .addRoute(HttpMethod.GET, "/v1/node", (_, responder) -> responder.sendJson(describeNode()));

@@ -20,6 +20,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -63,6 +64,10 @@ final class TestServer implements NodeService, AutoCloseable {
 
     TestConnection openConnection() throws IOException {
         return new TestConnection(address, null);
+    }
+
+    Http2TestClient openHttp2Connection(Http2Settings settings) {
+        return new Http2TestClient(address, settings);
     }
 
     /** Makes the server require TLS, with the provider that a node uses. */

@@ -1,0 +1,70 @@
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteAccess;
+import io.edgebid.client.SiteClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/** The measured JVM of tools/time-cold-client. The clock starts as soon as the clients' constructors have returned. */
+public final class ColdBurst {
+    private record Offload(String site, String task, long atNanos) {}
+
+    private record Result(PlacementAnswer answer, long waitNanos) {}
+
+    public static void main(String[] arguments) throws IOException {
+        Path cluster = Path.of(arguments[0]);
+        String token = Files.readString(cluster.resolve("api-token")).strip();
+        String authority = Files.readString(cluster.resolve("authority.pem"));
+        List<SiteAccess> sites = new ArrayList<>();
+        List<Offload> offloads = new ArrayList<>();
+        for (String line : Files.readAllLines(cluster.resolve("burst.tsv"))) {
+            String[] fields = line.split("\t");
+            if (fields[0].equals("site")) {
+                List<URI> urls = Arrays.stream(fields).skip(2).map(URI::create).toList();
+                sites.add(new SiteAccess(fields[1], urls, token, authority));
+            } else {
+                offloads.add(new Offload(fields[1], fields[2], (long) (1e6 * Double.parseDouble(fields[3]))));
+            }
+        }
+        long setupStartNanos = System.nanoTime();
+        try (ClientTransport transport = new ClientTransport(1)) {
+            Map<String, SiteClient> clients = new HashMap<>();
+            sites.forEach(site -> clients.put(site.site(), new SiteClient(transport, site)));
+            long startNanos = System.nanoTime();
+            List<CompletableFuture<Result>> results = new ArrayList<>();
+            for (Offload offload : offloads) {
+                long dueNanos = startNanos + offload.atNanos();
+                while (System.nanoTime() < dueNanos) {
+                    LockSupport.parkNanos(dueNanos - System.nanoTime());
+                }
+                results.add(clients.get(offload.site())
+                        .offloadTask(offload.task())
+                        .thenApply(answer -> new Result(answer, System.nanoTime() - dueNanos)));
+            }
+            printSummary(results.stream().map(CompletableFuture::join).toList(), startNanos - setupStartNanos);
+        }
+    }
+
+    private static void printSummary(List<Result> results, long setupNanos) {
+        long[] waitsMs = results.stream().mapToLong(result -> result.waitNanos() / 1_000_000).sorted().toArray();
+        Map<String, Integer> countsByOutcome = new TreeMap<>();
+        results.forEach(result -> countsByOutcome.merge(result.answer().outcome().name(), 1, Integer::sum));
+        System.out.printf(
+                "constructors %d ms; wait p50 %d ms, p99 %d ms, max %d ms; %s%n",
+                setupNanos / 1_000_000,
+                waitsMs[Math.ceilDiv(waitsMs.length, 2) - 1],
+                waitsMs[Math.ceilDiv(waitsMs.length * 99, 100) - 1],
+                waitsMs[waitsMs.length - 1],
+                countsByOutcome);
+    }
+}
