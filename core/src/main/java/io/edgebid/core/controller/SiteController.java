@@ -179,7 +179,7 @@ public final class SiteController {
         components.drainer.tick(this::endTransaction);
         components.shedder.tick(this::endTransaction);
         components.returns.tick(this::endTransaction);
-        components.claims.tick();
+        components.claims.expireClaims();
         components.prober.tick();
         notifier.tick(quorum.getVoters());
         Retention.removeExpiredRows(context);
@@ -240,8 +240,9 @@ public final class SiteController {
             case WITNESS_REQUEST -> components.witness.handleWitnessRequest(site, message.getWitnessRequest());
             case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
             case RELAYED_RELEASE -> components.releaseRelay.handleMessage(site, message.getRelayedRelease());
-            case CLAIMS -> components.claims.replaceClaims(site, message.getClaims());
-            case HEALTH -> components.supervisor.handleAccusation(message.getHealth());
+            case CLAIMS -> components.claimHandler.handleClaims(site, message.getClaims());
+            case CLAIM_QUOTES -> components.claimSender.handleQuotes(site, message.getClaimQuotes());
+            case FAILURE_REPORT -> components.quarantines.handleReport(message.getFailureReport());
             case DRAIN -> components.departures.handleMessage(site, message.getDrain());
             case BODY_NOT_SET -> {}
         }

@@ -156,7 +156,6 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                 .build();
     }
 
-    /** The slots of a quarantined machine are only suspects, for its trials. */
     private static List<Integer> listQuarantinedSlots(MachineHealth health) {
         return health.getQuarantined() ? List.of() : health.getQuarantinedSlotsList();
     }

@@ -5,11 +5,11 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
-import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.function.IntPredicate;
 
@@ -17,72 +17,62 @@ import java.util.function.IntPredicate;
 public final class MachineSelector {
     private final LeaderContext context;
     private final WorkerLeases workers;
-    private final Quarantines quarantines;
     private final Capacity capacity;
 
-    public MachineSelector(LeaderContext context, WorkerLeases workers, Quarantines quarantines) {
+    public MachineSelector(LeaderContext context, WorkerLeases workers) {
         this.context = context;
         this.workers = workers;
-        this.quarantines = quarantines;
         this.capacity = context.getLedger().getCapacity();
     }
 
-    /** A submission takes a trial that is due. Another task that is not running does so only as a last resort. */
+    /**
+     * Only as a last resort does a task get a machine on which it has failed, and after that, if it runs nowhere, what
+     * is quarantined.
+     */
     public Admission selectMachine(AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
-        IntPredicate isCapable = machine -> isEligible.test(machine) && workers.canStart(machine, spec);
-        IntPredicate isUnderLimit = machine -> isCapable.test(machine) && !workers.isAtExecutionLimit(machine);
-        IntPredicate isUntried = machine -> isUnderLimit.test(machine) && !hasFailedOn(machine, terms);
-        Admission admission = capacity.admit(demand, isUntried.and(machine -> hasHealthyRoom(machine, spec)));
-        boolean declined = admission instanceof Admission.Declined;
-        boolean stopped = !terms.getRunning() || terms.getCause() == MoveCause.MOVE_CAUSE_FAILURE;
-        if (capacity.hasQuarantines()
-                && stopped
-                && (declined || terms.getCause() == MoveCause.MOVE_CAUSE_SUBMISSION)
-                && capacity.admit(demand, isUntried.and(quarantines::acceptsTrial))
-                        instanceof Admission.Admitted trial) {
-            return trial;
+        IntPredicate canStart = machine ->
+                isEligible.test(machine) && workers.canStart(machine, spec) && !workers.isAtExecutionLimit(machine);
+        Admission any = capacity.admit(demand, canStart);
+        if (any instanceof Admission.Declined(DeclineReason reason)) {
+            return reason != DeclineReason.DECLINE_REASON_HELD
+                            && capacity.admit(demand, isEligible.and(machine -> workers.canStart(machine, spec)))
+                                    instanceof Admission.Admitted
+                    ? new Admission.Declined(DeclineReason.DECLINE_REASON_TASK_LIMIT)
+                    : any;
         }
-        if (!(admission instanceof Admission.Declined(DeclineReason reason))
-                || reason == DeclineReason.DECLINE_REASON_HELD) {
-            return admission;
+        if (!terms.hasFailures() && !capacity.hasQuarantines()) {
+            return any;
         }
-        if (capacity.hasQuarantines() && fits(demand, isUntried)) {
-            return new Admission.Declined(DeclineReason.DECLINE_REASON_QUARANTINED);
+        IntPredicate isHealthy = canStart.and(machine -> hasHealthyRoom(machine, spec));
+        if (capacity.admit(demand, isHealthy.and(machine -> !hasFailedOn(machine, terms)))
+                instanceof Admission.Admitted preferred) {
+            return preferred;
         }
-        if (terms.hasFailures() && fits(demand, isUnderLimit)) {
-            return new Admission.Declined(DeclineReason.DECLINE_REASON_FAILED);
+        if (capacity.admit(demand, isHealthy) instanceof Admission.Admitted penalized) {
+            return terms.getLastResort() ? penalized : new Admission.Declined(DeclineReason.DECLINE_REASON_FAILED);
         }
-        return fits(demand, isCapable) ? new Admission.Declined(DeclineReason.DECLINE_REASON_TASK_LIMIT) : admission;
+        return terms.getLastResort() && !terms.getRunning()
+                ? any
+                : new Admission.Declined(DeclineReason.DECLINE_REASON_QUARANTINED);
     }
 
-    /** Returns whether the machine would take the task if other tasks left it. */
-    public boolean canRun(int machine, AnnouncementOrBuilder terms) {
-        MachineHealth health = capacity.getHealth(machine);
-        return workers.canStart(machine, terms.getSpec())
+    /** Returns whether it is worth freeing capacity on the machine for the task. */
+    public boolean canRun(int machine, TaskSpec spec) {
+        return workers.canStart(machine, spec)
                 && !capacity.isDraining(machine)
-                && !health.getQuarantined()
-                && !hasFailedOn(machine, terms);
+                && !isAtTaskLimit(machine)
+                && !capacity.getHealth(machine).getQuarantined();
     }
 
-    /** Returns the machine's free slots and memory, without its quarantined slots. */
-    public Resources getHealthyRoom(int machine) {
-        return capacity.getFreeOnMachine(machine)
-                .minus(new Resources(capacity.getHealth(machine).getQuarantinedSlotsCount(), 0, 0));
-    }
-
-    /** Reports what {@link #selectMachine} can give a submission. */
-    public LoadReport.Builder describeRoom() {
+    /** Reports what {@link #selectMachine} can give a submission, as a last resort too, apart from {@code claimed}. */
+    public LoadReport.Builder describeRoom(ResourcesByMachine claimed) {
         LoadReport.Builder report = LoadReport.newBuilder()
                 .setFreeUplinkMbps(Math.max(0, capacity.getFree().uplinkMbps()));
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
-            boolean trial = quarantines.acceptsTrial(machine);
-            if (workers.isAvailable(machine)
-                    && !capacity.isDraining(machine)
-                    && !isAtTaskLimit(machine)
-                    && (trial || !capacity.getHealth(machine).getQuarantined())) {
-                Resources room = trial ? capacity.getFreeOnMachine(machine) : getHealthyRoom(machine);
+            if (workers.isAvailable(machine) && !capacity.isDraining(machine) && !isAtTaskLimit(machine)) {
+                Resources room = capacity.getFreeOnMachine(machine).minus(claimed.getOnMachine(machine));
                 report.addFreeSlots(Math.clamp(room.acceleratorSlots(), 0, workers.getMaxSlotsPerExecution(machine)));
                 report.addFreeMemoryMib((int) Math.max(0, room.memoryMib()));
             }
@@ -90,24 +80,17 @@ public final class MachineSelector {
         return report;
     }
 
-    public boolean isAtTaskLimit(int machine) {
+    private boolean isAtTaskLimit(int machine) {
         return capacity.isAtTaskLimit(machine) || workers.isAtExecutionLimit(machine);
     }
 
     private boolean hasHealthyRoom(int machine, TaskSpec spec) {
         MachineHealth health = capacity.getHealth(machine);
-        return !health.getQuarantined()
-                && (health.getQuarantinedSlotsCount() == 0
-                        || spec.getAcceleratorSlots()
-                                <= Math.max(0, getHealthyRoom(machine).acceleratorSlots()));
+        long slotCount = capacity.getFreeOnMachine(machine).acceleratorSlots() - health.getQuarantinedSlotsCount();
+        return !health.getQuarantined() && spec.getAcceleratorSlots() <= Math.max(0, slotCount);
     }
 
     private boolean hasFailedOn(int machine, AnnouncementOrBuilder terms) {
-        return terms.hasFailures()
-                && FailureHistories.findLocation(terms.getFailures(), context.getSiteId(), machine) != null;
-    }
-
-    private boolean fits(Resources demand, IntPredicate isEligible) {
-        return capacity.admit(demand, isEligible) instanceof Admission.Admitted;
+        return FailureHistories.findLocation(terms.getFailures(), context.getSiteId(), machine) != null;
     }
 }

@@ -2,7 +2,6 @@ package io.edgebid.core.health;
 
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
@@ -12,221 +11,182 @@ import io.edgebid.core.proto.FailureLocation;
 import io.edgebid.core.proto.HealthMessage;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.MachineHealth;
-import io.edgebid.core.proto.Reservation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The machines and slots of this site that take no tasks, until an execution works there. To find out, each machine
- * gets a trial at intervals: one new task, which has no stream or state to lose.
+ * A circuit breaker for each machine and slot of this site. It opens once two tasks have failed there at different times
+ * and worked elsewhere, is half open after a timeout, and closes when an execution works there.
  */
 public final class Quarantines {
-    /** A failed trial delays one task by about a second, so they become rarer, down to one in 4 minutes. */
-    private static final long FIRST_TRIAL_DELAY = Timing.fromMillis(30_000);
+    private static final long FIRST_DURATION = Timing.fromMillis(60_000);
+    private static final int MAX_DOUBLING_COUNT = 2;
+    /** The slot index that stands for the machine itself. */
+    private static final int WHOLE_MACHINE = -1;
 
-    private static final int MAX_DOUBLING_COUNT = 3;
-
-    private record Schedule(long dueNanos, int trialCount) {}
+    /** @param minExecutionId the failure of an earlier execution may be part of the same outage as {@code report} */
+    private record Suspect(HealthMessage report, long minExecutionId, int quarantineCount, long endNanos) {}
 
     private final LeaderContext context;
-    private final WorkerLeases workers;
     private final EventWriter events;
     private final Capacity capacity;
-    /** A new leader starts each schedule again. */
-    private final Map<Integer, Schedule> schedulesByMachine = new HashMap<>();
+    /** By slot index. The ledger has only the quarantines, and a new leader starts their timeouts again. */
+    private final Map<Integer, Map<Integer, Suspect>> suspectsByMachine = new HashMap<>();
 
-    public Quarantines(LeaderContext context, WorkerLeases workers, EventWriter events) {
+    public Quarantines(LeaderContext context, EventWriter events) {
         this.context = context;
-        this.workers = workers;
         this.events = events;
         this.capacity = context.getLedger().getCapacity();
     }
 
-    /** Forgets the slots that are no longer declared, which no trial could reach. */
     public void start() {
         for (MachineHealth health : capacity.listMachineHealth()) {
-            List<Integer> declared = health.getQuarantinedSlotsList().stream()
-                    .filter(slot -> slot < getSlotCount(health.getMachine()))
-                    .toList();
-            if (!isDeclared(health.getMachine())) {
-                writeHealth(MachineHealth.newBuilder().setMachine(health.getMachine()));
-            } else if (declared.size() < health.getQuarantinedSlotsCount()) {
-                writeHealth(health.toBuilder().clearQuarantinedSlots().addAllQuarantinedSlots(declared));
-            }
+            HealthMessage report = HealthMessage.newBuilder()
+                    .setLocation(FailureLocation.newBuilder().setExecutionId(health.getExecutionId()))
+                    .setReason(health.getReason())
+                    .setLongestRunMs(health.getLongestRunMs())
+                    .build();
+            listTargets(health.getMachine(), health.getQuarantinedSlotsList(), health.getQuarantined())
+                    .forEach(slot -> quarantine(health.getMachine(), slot, report, 0));
+            writeHealth(health.getMachine(), "it is no longer declared");
         }
     }
 
-    /** Quarantines what {@code accusation} names, unless that would leave the site without a usable machine. */
-    public void impose(HealthMessage accusation) {
-        FailureLocation location = accusation.getLocation();
+    public void handleReport(HealthMessage report) {
+        FailureLocation location = report.getLocation();
         int machine = location.getMachine();
-        if (!isDeclared(machine)) {
-            return;
-        }
-        int slotCount = getSlotCount(machine);
-        MachineHealth previous = capacity.getHealth(machine);
-        List<Integer> slots = Stream.concat(
-                        previous.getQuarantinedSlotsList().stream(), location.getSlotsList().stream())
-                .filter(slot -> slot < slotCount)
-                .distinct()
-                .sorted()
-                .toList();
-        boolean whole =
-                previous.getQuarantined() || location.getWholeMachine() || (slotCount > 0 && slots.size() == slotCount);
-        if ((whole == previous.getQuarantined() && slots.equals(previous.getQuarantinedSlotsList()))
-                || (whole && !hasOtherUsableMachine(machine))) {
-            return;
-        }
-        writeHealth(MachineHealth.newBuilder()
-                .setMachine(machine)
-                .setQuarantined(whole)
-                .addAllQuarantinedSlots(slots)
-                .setReason(accusation.getReason())
-                .setExecutionId(Math.max(previous.getExecutionId(), location.getExecutionId()))
-                .setLongestRunMs(Math.max(previous.getLongestRunMs(), accusation.getLongestRunMs())));
-        if (!previous.getQuarantined()) {
-            schedulesByMachine.put(machine, new Schedule(context.getNowNanos() + FIRST_TRIAL_DELAY, 0));
-            appendEvent(EventKind.EVENT_KIND_QUARANTINED, machine, whole ? List.of() : slots, accusation.getReason());
-        }
-    }
-
-    /** Ends the quarantine of whatever the execution has shown to work. */
-    public void recordUptime(int machine, long executionId, List<Integer> slots, Uptime uptime) {
-        MachineHealth health = capacity.getHealth(machine);
-        if (!Capacity.hasQuarantine(health) || !uptime.provesHealth(health.getLongestRunMs())) {
-            return;
-        }
-        List<Integer> working = health.getQuarantinedSlotsList().stream()
-                .filter(slots::contains)
-                .toList();
-        boolean machineWorks = health.getQuarantined() && executionId > health.getExecutionId();
-        if (health.getQuarantined() ? !machineWorks : working.isEmpty()) {
-            return;
-        }
-        String reason = "an execution worked there";
-        // The slots of a quarantined machine are suspects only until one of them works.
-        List<Integer> remaining = machineWorks && !working.isEmpty()
-                ? List.of()
-                : health.getQuarantinedSlotsList().stream()
-                        .filter(slot -> !working.contains(slot))
-                        .toList();
-        writeHealth(
-                health.toBuilder().clearQuarantined().clearQuarantinedSlots().addAllQuarantinedSlots(remaining));
-        appendEvent(EventKind.EVENT_KIND_QUARANTINE_ENDED, machine, machineWorks ? List.of() : working, reason);
-        if (machineWorks && !remaining.isEmpty()) {
-            appendEvent(EventKind.EVENT_KIND_QUARANTINED, machine, remaining, health.getReason());
-        }
-        schedulesByMachine.put(machine, new Schedule(context.getNowNanos(), 0));
-    }
-
-    /** Ends the quarantines of the included machines on an operator's word. */
-    public void clear(IntPredicate isIncluded) {
-        for (MachineHealth health : capacity.listMachineHealth()) {
-            if (isIncluded.test(health.getMachine())) {
-                writeHealth(MachineHealth.newBuilder().setMachine(health.getMachine()));
-                appendEvent(
-                        EventKind.EVENT_KIND_QUARANTINE_ENDED,
-                        health.getMachine(),
-                        health.getQuarantined() ? List.of() : health.getQuarantinedSlotsList(),
-                        "an operator undrained the machine");
+        for (int slot : listTargets(machine, location.getSlotsList(), location.getWholeMachine())) {
+            Suspect suspect = getSuspects(machine).get(slot);
+            if (suspect == null) {
+                getSuspects(machine).put(slot, new Suspect(report, context.generateId(), 0, Timing.NEVER));
+            } else if (isNewEvidence(suspect, location.getExecutionId())
+                    && !(report.hasTaskKey()
+                            && report.getTaskKey() == suspect.report().getTaskKey())) {
+                quarantine(machine, slot, report, suspect.quarantineCount());
             }
         }
+        writeHealth(machine, "");
     }
 
-    /** Returns whether the machine's quarantine lets one task in. A hold may become that task. */
-    boolean acceptsTrial(int machine) {
-        return isTrialDue(machine) && !capacity.hasHolds(machine);
+    /** Notes the early failure of a task that was not failing before. After a quarantine, that alone renews it. */
+    public void recordFailure(int machine, long executionId, List<Integer> slots) {
+        for (int slot : listTargets(machine, slots, true)) {
+            Suspect suspect = getSuspects(machine).get(slot);
+            if (suspect != null && suspect.quarantineCount() > 0 && isNewEvidence(suspect, executionId)) {
+                quarantine(machine, slot, suspect.report(), suspect.quarantineCount());
+            }
+        }
+        writeHealth(machine, "");
     }
 
-    /**
-     * Returns the slot indexes that an execution on the machine should not get, and makes a new task the trial if one is due.
-     *
-     * @param usedSlots the indexes that running executions have
-     */
-    public List<Integer> chooseAvoidedSlots(Reservation reservation, Supplier<Set<Integer>> usedSlots) {
-        int machine = reservation.getMachine();
-        MachineHealth health = capacity.getHealth(machine);
-        List<Integer> suspects = health.getQuarantinedSlotsList();
-        if (!isTrialDue(machine)
-                || reservation.hasFailures()
-                || reservation.getCheckpoint().getElapsedMs() > 0) {
-            return suspects;
+    /** Clears whatever the execution has shown to work. A machine may keep old processes and be unable to start new ones. */
+    public void recordUptime(int machine, long executionId, List<Integer> slots, Uptime uptime) {
+        Map<Integer, Suspect> suspects = suspectsByMachine.get(machine);
+        if (suspects != null
+                && suspects.entrySet().removeIf(entry -> {
+                    HealthMessage report = entry.getValue().report();
+                    return uptime.provesHealth(report.getLongestRunMs())
+                            && (entry.getKey() == WHOLE_MACHINE
+                                    ? executionId > report.getLocation().getExecutionId()
+                                    : slots.contains(entry.getKey()));
+                })) {
+            writeHealth(machine, "an execution worked there");
         }
-        int trialCount = getSchedule(machine).trialCount() + 1;
-        schedulesByMachine.put(
-                machine,
-                new Schedule(
-                        context.getNowNanos() + (FIRST_TRIAL_DELAY << Math.min(trialCount, MAX_DOUBLING_COUNT)),
-                        trialCount));
-        // A quarantined machine may have only some bad slots, so every other trial takes the rest.
-        if (suspects.isEmpty() || (health.getQuarantined() && trialCount % 2 == 0)) {
-            return suspects;
-        }
-        // One suspect and otherwise healthy slots, so that a good suspect is not held back by a bad one.
-        int target = suspects.get(trialCount % suspects.size());
-        Set<Integer> used = usedSlots.get();
-        List<Integer> companions = IntStream.range(0, getSlotCount(machine))
-                .filter(slot -> !used.contains(slot) && !suspects.contains(slot))
-                .limit(Math.max(0, reservation.getSpec().getAcceleratorSlots() - 1))
-                .boxed()
-                .toList();
-        // An executor takes the lowest indexes that are not avoided.
-        return IntStream.concat(IntStream.range(0, target), suspects.stream().mapToInt(slot -> slot))
-                .filter(slot -> slot != target && !companions.contains(slot))
-                .distinct()
-                .boxed()
+    }
+
+    /** Ends the quarantines of the included machines at an operator's request. */
+    public void clear(IntPredicate isIncluded) {
+        suspectsByMachine.keySet().removeIf(isIncluded::test);
+        capacity.listMachineHealth()
+                .forEach(health -> writeHealth(health.getMachine(), "an operator undrained the machine"));
+    }
+
+    /** Lists the slots that have been quarantined and have not worked since. */
+    public List<Integer> listAvoidedSlots(int machine) {
+        return suspectsByMachine.getOrDefault(machine, Map.of()).entrySet().stream()
+                .filter(entry ->
+                        entry.getKey() != WHOLE_MACHINE && entry.getValue().quarantineCount() > 0)
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private boolean isDeclared(int machine) {
-        return machine < context.getSite().machines().size()
-                && context.getSite().machines().get(machine).isPresent();
+    private boolean isNewEvidence(Suspect suspect, long executionId) {
+        return executionId > suspect.minExecutionId() && suspect.endNanos() <= context.getNowNanos();
     }
 
-    private int getSlotCount(int machine) {
-        return isDeclared(machine) ? context.getSite().machines().get(machine).acceleratorSlots() : 0;
+    private void quarantine(int machine, int slot, HealthMessage report, int earlierCount) {
+        long endNanos = context.getNowNanos() + (FIRST_DURATION << Math.min(earlierCount, MAX_DOUBLING_COUNT));
+        getSuspects(machine).put(slot, new Suspect(report, context.generateId(), earlierCount + 1, endNanos));
+        context.scheduleAt(endNanos, () -> writeHealth(machine, "its timeout has expired"));
     }
 
-    private boolean isTrialDue(int machine) {
-        return Capacity.hasQuarantine(capacity.getHealth(machine))
-                && context.getNowNanos() >= getSchedule(machine).dueNanos();
+    /** Makes the machine's row and events agree with its suspects. */
+    private void writeHealth(int machine, String endReason) {
+        MachineHealth.Builder health = MachineHealth.newBuilder().setMachine(machine);
+        getSuspects(machine).forEach((slot, suspect) -> {
+            if (suspect.endNanos() > context.getNowNanos()) {
+                HealthMessage report = suspect.report();
+                health.addAllQuarantinedSlots(slot == WHOLE_MACHINE ? List.of() : List.of(slot))
+                        .setQuarantined(health.getQuarantined()
+                                || slot == WHOLE_MACHINE
+                                || health.getQuarantinedSlotsCount()
+                                        == getMachine(machine).acceleratorSlots())
+                        .setReason(report.getReason())
+                        .setExecutionId(report.getLocation().getExecutionId())
+                        .setLongestRunMs(report.getLongestRunMs());
+            }
+        });
+        List<Integer> before = listQuarantined(capacity.getHealth(machine));
+        List<Integer> after = listQuarantined(health.build());
+        if (!before.equals(after)) {
+            context.write(LedgerRecord.newBuilder().setPutMachineHealth(health));
+            appendEvent(
+                    EventKind.EVENT_KIND_QUARANTINE_ENDED,
+                    machine,
+                    health.getQuarantined() ? List.of() : before,
+                    after,
+                    endReason);
+            appendEvent(EventKind.EVENT_KIND_QUARANTINED, machine, after, before, health.getReason());
+        }
     }
 
-    private Schedule getSchedule(int machine) {
-        return schedulesByMachine.getOrDefault(machine, new Schedule(context.getStartNanos() + FIRST_TRIAL_DELAY, 0));
+    private static List<Integer> listQuarantined(MachineHealth health) {
+        return health.getQuarantined() ? List.of(WHOLE_MACHINE) : health.getQuarantinedSlotsList();
     }
 
-    private boolean hasOtherUsableMachine(int machine) {
+    private void appendEvent(EventKind kind, int machine, List<Integer> slots, List<Integer> excluded, String detail) {
+        List<Integer> changed =
+                slots.stream().filter(slot -> !excluded.contains(slot)).toList();
+        if (!changed.isEmpty()) {
+            events.appendEvent(
+                    kind,
+                    "",
+                    EventDetails.newBuilder()
+                            .setSite(context.getSiteId())
+                            .setMachine(machine)
+                            .addAllSlots(changed.contains(WHOLE_MACHINE) ? List.of() : changed)
+                            .setDetail(detail));
+        }
+    }
+
+    /** Omits what the site does not declare. */
+    private List<Integer> listTargets(int machine, List<Integer> slots, boolean wholeMachine) {
+        Machine declared = getMachine(machine);
+        return Stream.concat(slots.stream(), wholeMachine ? Stream.of(WHOLE_MACHINE) : Stream.empty())
+                .filter(slot -> declared.isPresent() && slot < declared.acceleratorSlots())
+                .toList();
+    }
+
+    private Machine getMachine(int index) {
         List<Machine> machines = context.getSite().machines();
-        boolean needsSlots = machines.get(machine).acceleratorSlots() > 0;
-        return IntStream.range(0, machines.size())
-                .anyMatch(index -> index != machine
-                        && !workers.isDead(index)
-                        && !capacity.getHealth(index).getQuarantined()
-                        && (needsSlots
-                                        ? machines.get(index).acceleratorSlots()
-                                        : machines.get(index).memoryMib())
-                                > 0);
+        return index < machines.size() ? machines.get(index) : new Machine(index, 0, 0);
     }
 
-    private void writeHealth(MachineHealth.Builder health) {
-        context.write(LedgerRecord.newBuilder().setPutMachineHealth(health));
-    }
-
-    private void appendEvent(EventKind kind, int machine, List<Integer> slots, String detail) {
-        events.appendEvent(
-                kind,
-                "",
-                EventDetails.newBuilder()
-                        .setSite(context.getSiteId())
-                        .setMachine(machine)
-                        .addAllSlots(slots)
-                        .setDetail(detail));
+    private Map<Integer, Suspect> getSuspects(int machine) {
+        return suspectsByMachine.computeIfAbsent(machine, _ -> new TreeMap<>());
     }
 }

@@ -23,7 +23,7 @@ public record Uptime(Kind kind, long durationMs) {
 
     /** Returns whether the execution has clearly outlasted failures that came after at most {@code longestRunMs}. */
     public boolean provesHealth(long longestRunMs) {
-        return durationMs >= SAFETY_FACTOR * longestRunMs
+        return durationMs >= Math.min(SAFETY_FACTOR * longestRunMs, STABLE_DURATION_MS)
                 && switch (kind) {
                     case READY -> durationMs >= MIN_READY_DURATION_MS;
                     case NEVER_READY -> durationMs >= STABLE_DURATION_MS;

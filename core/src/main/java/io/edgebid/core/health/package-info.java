@@ -1,2 +1,2 @@
-/** Where tasks fail, and which machines and slots are to blame. */
+/** Where tasks have failed, and which machines and slots are chosen last. */
 package io.edgebid.core.health;

@@ -3,7 +3,6 @@ package io.edgebid.core.host;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.health.MachineSelector;
-import io.edgebid.core.health.ModelFailures;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
@@ -20,7 +19,6 @@ import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.FailureHistory;
-import io.edgebid.core.proto.HealthMessage;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
@@ -72,7 +70,7 @@ public final class ExecutionSupervisor {
         this.executions = new ExecutionTable(context);
         this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff);
         this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
-        this.health = new HealthMonitor(context, executions, quarantines, new ModelFailures(context));
+        this.health = new HealthMonitor(context, executions, quarantines);
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */
@@ -138,10 +136,6 @@ public final class ExecutionSupervisor {
                 }
             }
         }
-    }
-
-    public void handleAccusation(HealthMessage accusation) {
-        health.handleAccusation(accusation);
     }
 
     /** Restarts a failing task here, since no other site takes it. */
@@ -267,7 +261,7 @@ public final class ExecutionSupervisor {
                             .acceleratorSlots())
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setCheckpoint(reservation.getCheckpoint())
-                    .addAllExcludedSlots(health.chooseAvoidedSlots(reservation));
+                    .addAllExcludedSlots(health.listAvoidedSlots(reservation));
             if (!context.isLocal(reservation.getOrigin())) {
                 assignment.setLease(siteLeases.getLeaseId(reservation));
             }

@@ -1,7 +1,6 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.health.FailureHistories;
-import io.edgebid.core.health.ModelFailures;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
@@ -10,25 +9,23 @@ import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
 import io.edgebid.core.proto.HealthMessage;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Applies what executions do to their tasks' failure histories and to the quarantines. */
-record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantines quarantines, ModelFailures models) {
+record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantines quarantines) {
     /** Returns the task's history after its execution has ended with {@code status}. */
     FailureHistory recordFailure(Reservation reservation, ExecutionStatus status) {
         ExecutionProgress progress = executions.findProgress(reservation);
         long elapsedMs = status.getCheckpoint().getElapsedMs();
         long firstElapsedMs = progress == null || executions.isInherited(reservation) ? 0 : progress.firstElapsedMs();
-        if (reservation.getFailures().getFailureCount() > 0) {
-            models.recordFailure(reservation.getSpec().getModel(), reservation.getMachine());
-        }
-        return FailureHistories.recordFailure(
+        boolean worked = progress != null
+                && progress.getUptime().provesHealth(reservation.getFailures().getLongestRunMs());
+        FailureHistory history = FailureHistories.recordFailure(
                 reservation.getFailures(),
                 new FailureHistories.Failure(
                         getPosition(reservation, status),
@@ -36,23 +33,33 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                         FencingToken.of(reservation.getEpoch(), reservation.getStartCount()),
                         elapsedMs,
                         elapsedMs - firstElapsedMs,
+                        reservation.getCause() == MoveCause.MOVE_CAUSE_RETURN
+                                && reservation.getStartCount() == 1
+                                && !worked,
                         status.getFailure()));
+        if (history.getFailureCount() == 1 && !history.getEvaluated()) {
+            quarantines.recordFailure(reservation.getMachine(), status.getExecutionId(), status.getSlotsList());
+        }
+        return history;
     }
 
-    /** Returns the task's history after this progress. Once the task works, tells the sites that are to blame. */
+    /** Returns the task's history after this progress. Once the task works, reports where its failures began. */
     FailureHistory recordProgress(Reservation reservation, ExecutionProgress progress) {
         ExecutionStatus status = progress.status();
         Uptime uptime = progress.getUptime();
         quarantines.recordUptime(reservation.getMachine(), status.getExecutionId(), status.getSlotsList(), uptime);
         FailureHistory history = reservation.getFailures();
-        if (history.getLocationsCount() > 0
-                && uptime.provesHealth(history.getLongestRunMs())
-                && !FailureHistories.listOpenLocations(history).isEmpty()) {
-            FailureHistories.Position position = getPosition(reservation, status);
-            FailureHistories.listCulprits(history, position).forEach(culprit -> sendAccusation(reservation, culprit));
-            history = FailureHistories.recordSuccess(history, position);
+        if (history.getFailureCount() == 0 && history.getLocationsCount() == 0) {
+            return history;
         }
-        return FailureHistories.expire(history, status.getCheckpoint().getElapsedMs());
+        FailureHistories.Position position = getPosition(reservation, status);
+        FailureHistory next = FailureHistories.recordProgress(
+                history, position, uptime, status.getCheckpoint().getElapsedMs());
+        FailureLocation suspect = FailureHistories.findSuspect(history, position);
+        if (suspect != null && next.getEvaluated() && !history.getEvaluated()) {
+            sendReport(reservation, suspect);
+        }
+        return next;
     }
 
     /** A short task may complete before it has been ready for long. */
@@ -64,43 +71,14 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
         }
     }
 
-    /** Quarantines the part of the location that no execution has since got ready on. */
-    void handleAccusation(HealthMessage accusation) {
-        FailureLocation accused = accusation.getLocation();
-        if (models.isWidespread(accusation.getModel()) && !hasWorkedSince(accusation, _ -> true)) {
-            return;
-        }
-        List<ExecutionStatus> witnesses = streamProgress(accused.getMachine())
-                .filter(ExecutionProgress::isReady)
-                .map(ExecutionProgress::status)
-                .toList();
-        List<Integer> slots = accused.getSlotsList().stream()
-                .filter(slot -> witnesses.stream()
-                        .noneMatch(status -> status.getSlotsList().contains(slot)))
-                .toList();
-        boolean wholeMachine = accused.getWholeMachine()
-                && !hasWorkedSince(accusation, machine -> machine == accused.getMachine())
-                && witnesses.stream().allMatch(status -> status.getExecutionId() < accused.getExecutionId());
-        quarantines.impose(accusation.toBuilder()
-                .setLocation(accused.toBuilder()
-                        .setWholeMachine(wholeMachine)
-                        .clearSlots()
-                        .addAllSlots(slots))
-                .build());
-    }
-
-    /** Returns the slot indexes that the reservation's execution should get only if no other is free. */
-    List<Integer> chooseAvoidedSlots(Reservation reservation) {
-        List<Integer> quarantined = quarantines.chooseAvoidedSlots(
-                reservation,
-                () -> streamProgress(reservation.getMachine())
-                        .flatMap(progress -> progress.status().getSlotsList().stream())
-                        .collect(Collectors.toSet()));
+    /** Returns the slot indexes that the reservation's execution should get only if no other is free, in that order. */
+    List<Integer> listAvoidedSlots(Reservation reservation) {
+        List<Integer> quarantined = quarantines.listAvoidedSlots(reservation.getMachine());
         FailureLocation failed =
                 FailureHistories.findLocation(reservation.getFailures(), context.getSiteId(), reservation.getMachine());
         return failed == null
                 ? quarantined
-                : Stream.concat(quarantined.stream(), failed.getSlotsList().stream())
+                : Stream.concat(failed.getSlotsList().stream(), quarantined.stream())
                         .distinct()
                         .toList();
     }
@@ -122,38 +100,21 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
     }
 
     /** If it is lost, the next task that fails there sends another. */
-    private void sendAccusation(Reservation reservation, FailureLocation culprit) {
-        if (context.getDirectory().containsSite(culprit.getSite())) {
+    private void sendReport(Reservation reservation, FailureLocation location) {
+        if (context.getDirectory().containsSite(location.getSite())) {
+            String task = "task %s of site %s".formatted(reservation.getSpec().getId(), reservation.getOrigin());
+            FailureHistory history = reservation.getFailures();
             context.send(
-                    culprit.getSite(),
+                    location.getSite(),
                     SiteMessage.newBuilder()
-                            .setHealth(HealthMessage.newBuilder()
-                                    .setLocation(culprit)
+                            .setFailureReport(HealthMessage.newBuilder()
+                                    .setLocation(location)
+                                    .setTaskKey(task.hashCode())
                                     .setModel(reservation.getSpec().getModel())
-                                    .setLongestRunMs(reservation.getFailures().getLongestRunMs())
-                                    .setReason("task %s of site %s failed here and then worked elsewhere: %s"
-                                            .formatted(
-                                                    reservation.getSpec().getId(),
-                                                    reservation.getOrigin(),
-                                                    reservation.getFailures().getLastFailure()))));
+                                    .setLongestRunMs(history.getLongestRunMs())
+                                    .setReason(task + " failed here and then worked elsewhere: "
+                                            + history.getLastFailure())));
         }
-    }
-
-    /** Returns whether an execution of the same model that started before the failed one is still ready on an included machine. */
-    private boolean hasWorkedSince(HealthMessage accusation, IntPredicate isIncluded) {
-        return context.getLedger()
-                .getReservations()
-                .streamHosted(isIncluded)
-                .filter(reservation ->
-                        reservation.getExecutionId() < accusation.getLocation().getExecutionId()
-                                && reservation.getSpec().getModel().equals(accusation.getModel()))
-                .flatMap(reservation -> Stream.ofNullable(executions.findProgress(reservation)))
-                .anyMatch(ExecutionProgress::isReady);
-    }
-
-    private Stream<ExecutionProgress> streamProgress(int machine) {
-        return context.getLedger().getReservations().listHostedOnMachine(machine).stream()
-                .flatMap(reservation -> Stream.ofNullable(executions.findProgress(reservation)));
     }
 
     private FailureHistories.Position getPosition(ReservationOrBuilder reservation, ExecutionStatus status) {

@@ -51,7 +51,7 @@ final class RestartPlanner {
         boolean fits = workers.supportsTask(reservation.getMachine(), reservation.getSpec())
                 && workers.hasRoomToStart(reservation);
         if (!fits || !workers.isAvailable(reservation.getMachine())) {
-            fits |= changeMachine(reservation);
+            fits |= changeMachine(reservation, admitElsewhere(reservation));
         } else if (!backoff.isWaiting(reservation) && shouldLeave(reservation)) {
             // The move follows the backoff, so moving never makes a task restart sooner.
             leaveMachine(reservation);
@@ -74,13 +74,17 @@ final class RestartPlanner {
         }
     }
 
-    /** Finds room on another machine of this site. */
+    /** Finds room on another machine of this site that is not quarantined. */
     Admission admitElsewhere(ReservationOrBuilder reservation) {
+        return selectMachine(reservation, /* lastResort= */ true);
+    }
+
+    private Admission selectMachine(ReservationOrBuilder reservation, boolean lastResort) {
         return selector.selectMachine(
                 Announcement.newBuilder()
                         .setSpec(RelocationHolds.toMachineDemand(reservation))
-                        .setRunning(reservation.getExecutionId() != 0)
-                        .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
+                        .setRunning(true)
+                        .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
                 machine -> machine != reservation.getMachine());
     }
@@ -102,7 +106,8 @@ final class RestartPlanner {
         boolean evicted = evictedHoldIds.contains(holdId);
         boolean prefersThisSite =
                 evicted || !FailureHistories.suspectsSite(reservation.getFailures(), context.getSiteId());
-        if ((prefersThisSite && changeMachine(reservation)) || evicted) {
+        if ((prefersThisSite && changeMachine(reservation, selectMachine(reservation, /* lastResort= */ false)))
+                || evicted) {
             return;
         }
         evictedHoldIds.add(holdId);
@@ -116,8 +121,8 @@ final class RestartPlanner {
                                 .setCause(MoveCause.MOVE_CAUSE_FAILURE)));
     }
 
-    private boolean changeMachine(Reservation.Builder reservation) {
-        if (admitElsewhere(reservation) instanceof Admission.Admitted(int machine)) {
+    private boolean changeMachine(Reservation.Builder reservation, Admission admission) {
+        if (admission instanceof Admission.Admitted(int machine)) {
             reservation.setId(context.generateId()).setMachine(machine);
             return true;
         }

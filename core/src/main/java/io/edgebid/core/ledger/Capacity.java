@@ -101,11 +101,7 @@ public final class Capacity {
         return reserved.taskCounts[machine];
     }
 
-    public boolean hasHolds(int machine) {
-        return reserved.taskCounts[machine] > committed.taskCounts[machine];
-    }
-
-    public static boolean hasQuarantine(MachineHealth health) {
+    private static boolean hasQuarantine(MachineHealth health) {
         return health.getQuarantined() || health.getQuarantinedSlotsCount() > 0;
     }
 

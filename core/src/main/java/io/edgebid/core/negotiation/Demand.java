@@ -2,6 +2,7 @@ package io.edgebid.core.negotiation;
 
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LoadReport;
@@ -71,6 +72,13 @@ public record Demand(
         return placed && cause != MoveCause.MOVE_CAUSE_FAILURE;
     }
 
+    /** Returns whether a site that declined for {@code reason} takes the task as a last resort. A failing one gains nothing by that. */
+    public static boolean allowsLastResort(@Nullable DeclineReason reason, AnnouncementOrBuilder terms) {
+        return reason == DeclineReason.DECLINE_REASON_FAILED
+                ? terms.getCause() != MoveCause.MOVE_CAUSE_FAILURE
+                : reason == DeclineReason.DECLINE_REASON_QUARANTINED && !terms.getRunning();
+    }
+
     public boolean allowsSite(Site site) {
         return site.isInAllowedDistrict(spec) && (targetSite == null || targetSite.equals(site.id()));
     }
@@ -84,6 +92,7 @@ public record Demand(
                                 ? spec
                                 : spec.toBuilder().clearParameters().build())
                 .setRunning(sourceSite != null)
+                .setLastResort(targetSite != null)
                 .setCause(cause);
         if (failures != null) {
             announcement.setFailures(failures);
@@ -98,6 +107,6 @@ public record Demand(
     /** Returns the quota that rules the task out by a site's report, or null if there is none. */
     @Nullable
     DeclineReason findExceededQuota(LoadReport report) {
-        return Quotas.findExceeded(report.getQuotasList(), spec, isBackground());
+        return Quotas.findExceeded(report.getQuotasList(), spec, cause);
     }
 }

@@ -61,7 +61,8 @@ public record DryRun(LeaderContext context, PeerTable peers, CapacityPolicy capa
     }
 
     private CandidateView describeOrigin(Negotiation negotiation) {
-        Admission admission = capacity.admit(context.getSiteId(), negotiation.demand.createAnnouncement());
+        Admission admission = capacity.admit(
+                context.getSiteId(), negotiation.demand.createAnnouncement().setLastResort(true));
         DeclineReason reason = admission instanceof Admission.Declined declined ? declined.reason() : FITS;
         return capacity.describeDecline(negotiation.demand.spec(), reason);
     }

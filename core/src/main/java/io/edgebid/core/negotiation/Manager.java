@@ -244,7 +244,9 @@ public final class Manager {
         }
         BidderSelector.Selection selection = selector.selectBidders(negotiation, burst);
         if (selection.bidders().isEmpty()) {
-            if (selection.worthWaiting()) {
+            if (negotiation.startLastResort()) {
+                startRound(negotiation);
+            } else if (selection.worthWaiting()) {
                 resendOverdueRequests(negotiation);
                 scheduleReview(negotiation, context.getNowNanos() + POLL_INTERVAL);
             } else {
@@ -259,6 +261,9 @@ public final class Manager {
         }
         negotiation.roundCount++;
         Announcement.Builder announcement = negotiation.demand.createAnnouncement();
+        if (negotiation.lastResort) {
+            announcement.setLastResort(true);
+        }
         if (policy.reservePrice() >= 0) {
             announcement.setReservePrice((float) policy.reservePrice());
         }

@@ -22,6 +22,7 @@ final class Negotiation {
     int roundCount;
     long reviewNanos = Timing.NEVER;
     boolean closed;
+    boolean lastResort;
 
     Negotiation(Demand demand, long startNanos, Consumer<NegotiationResult> onResult) {
         this.demand = demand;
@@ -39,6 +40,15 @@ final class Negotiation {
             }
         }
         return false;
+    }
+
+    /** Forgets the declines that a last resort overrides, so that those sites are asked again. Returns whether there were any. */
+    boolean startLastResort() {
+        boolean found = offers.values()
+                .removeIf(offer -> !offer.announcement.getLastResort()
+                        && Demand.allowsLastResort(offer.reason, offer.announcement));
+        lastResort |= found;
+        return found;
     }
 
     boolean isRunning() {

@@ -19,6 +19,7 @@ import io.edgebid.core.origin.MoveState.Negotiating;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.origin.MoveState.Suspending;
+import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -194,7 +195,10 @@ public final class MoveCoordinator {
 
     /** Returns whether this site now has room for the task, and if so goes on with the move. */
     public boolean placeLocally(Move move) {
-        Admission admission = capacity.admit(context.getSiteId(), move.demand.createAnnouncement());
+        Announcement.Builder terms = move.demand.createAnnouncement();
+        // A second try follows the refusal of the other sites.
+        Admission admission = capacity.admit(
+                context.getSiteId(), terms.setLastResort(terms.getLastResort() || move.localDecline != null));
         move.localDecline = admission instanceof Admission.Declined(DeclineReason reason) ? reason : null;
         if (admission instanceof Admission.Admitted(int machine)) {
             // A task that runs nowhere is confirmed in this same transaction, so it needs no hold.
@@ -299,7 +303,8 @@ public final class MoveCoordinator {
         if (move.demand.sourceSite() == null && move.demand.allowsSite(context.getSite())) {
             move.setState(new AwaitingCapacity());
             unplacedMoves.add(move);
-        } else {
+        } else if (!Demand.allowsLastResort(move.localDecline, move.demand.createAnnouncement())
+                || !placeLocally(move)) {
             refuseUnplaced(move);
         }
     }

@@ -123,7 +123,8 @@ public final class EnvelopeRouter {
                 case RELAYED_RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
                 case PROBE, LEASE_REQUEST, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
                 case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
-                case LEASE_GRANT, WITNESS_REPLY, HEALTH, DRAIN, CLAIMS, BODY_NOT_SET -> {}
+                case CLAIM_QUOTES -> reportRequired = true;
+                case LEASE_GRANT, WITNESS_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, BODY_NOT_SET -> {}
             }
         }
         if (reportRequired) {

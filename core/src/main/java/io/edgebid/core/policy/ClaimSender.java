@@ -6,10 +6,12 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.negotiation.ClaimTable;
+import io.edgebid.core.negotiation.ClaimHandler;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.ClaimQuote;
+import io.edgebid.core.proto.ClaimQuotes;
 import io.edgebid.core.proto.Claims;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
@@ -19,85 +21,147 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the sites that could run this origin's pending tasks to keep freed capacity for them. See {@link ClaimTable}. */
-final class ClaimSender {
-    /** Each claimed site leaves some capacity idle. These are also the sites whose load reports show soonest that there is room. */
-    private static final int SITES_PER_CLAIM = 8;
+/**
+ * Nominates one machine in the city for each pending task of this origin, to keep freed capacity for it. See {@link
+ * ClaimHandler} for the quotes that it chooses from.
+ */
+public final class ClaimSender {
+    private static final long RENEWAL_INTERVAL = Timing.fromMillis(500);
+    /** Bounds a message and the work of its receiver. Less urgent tasks claim once these have been placed. */
+    private static final int MAX_CLAIM_COUNT = 16;
+
+    private static final int MAX_QUERIED_SITE_COUNT = 8;
+    /** How long a machine may be blocked before a better one replaces it. It doubles each time, so it outgrows any task that ends. */
+    private static final long FIRST_TIMEOUT = Timing.fromMillis(5000);
+
+    private record Nomination(String site, ClaimQuote quote) {}
+
+    private static final class PendingTask {
+        boolean canLeave;
+        long timeoutNanos = FIRST_TIMEOUT;
+
+        @Nullable
+        Nomination nomination;
+    }
 
     private final LeaderContext context;
     private final PeerTable peers;
+    /** Those that found no room, by task id. */
+    private final Map<String, PendingTask> pendingTasks = new LinkedHashMap<>();
+    /** The latest reply of each site that got the last renewal. */
+    private final Map<String, List<ClaimQuote>> quotesBySite = new LinkedHashMap<>();
 
-    /** The pending tasks that found no room, each with the reason. */
-    private final Map<String, RefusalReason> refusalsByTaskId = new LinkedHashMap<>();
-
-    private Set<String> claimedSites = Set.of();
     private long dueNanos = Timing.NEVER;
 
-    ClaimSender(LeaderContext context, PeerTable peers) {
+    public ClaimSender(LeaderContext context, PeerTable peers) {
         this.context = context;
         this.peers = peers;
     }
 
+    public void handleQuotes(String site, ClaimQuotes reply) {
+        quotesBySite.replace(site, reply.getQuotesList());
+    }
+
     void recordRefusal(TaskRecord task, RefusalReason reason) {
         // Nothing yields to the lowest priority.
-        if (!task.hasPlacement()
-                && task.getSpec().getPriority() > 0
-                && refusalsByTaskId.put(task.getSpec().getId(), reason) == null) {
-            dueNanos = Timing.NEVER;
+        if (!task.hasPlacement() && task.getSpec().getPriority() > 0) {
+            pendingTasks.computeIfAbsent(task.getSpec().getId(), _ -> new PendingTask()).canLeave =
+                    reason != RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
         }
     }
 
     void tick() {
         TaskTable tasks = context.getLedger().getTasks();
-        boolean anyPlaced = refusalsByTaskId.keySet().removeIf(taskId -> !isPending(tasks.findById(taskId)));
-        if (!anyPlaced && (refusalsByTaskId.isEmpty() || context.getNowNanos() < dueNanos)) {
+        boolean anyPlaced = pendingTasks.keySet().removeIf(taskId -> !isPending(tasks.findById(taskId)));
+        if (!anyPlaced && (pendingTasks.isEmpty() || context.getNowNanos() < dueNanos)) {
             return;
         }
-        dueNanos = context.getNowNanos() + ClaimTable.RENEWAL_INTERVAL;
+        dueNanos = context.getNowNanos() + RENEWAL_INTERVAL;
         Map<String, Claims.Builder> claimsBySite = new LinkedHashMap<>();
         List<Peer> nearestFirst = peers.listNearestCandidates(Integer.MAX_VALUE);
-        refusalsByTaskId.keySet().stream()
+        pendingTasks.keySet().stream()
                 .map(taskId -> Demand.ofTask(
                         requireNonNull(tasks.findById(taskId)),
                         MoveCause.MOVE_CAUSE_RECOVERY,
                         context.getSiteId(),
                         context.getNowNanos()))
                 .sorted(Comparator.comparing(Demand::spec, Demand.URGENCY_ORDER))
-                .limit(ClaimTable.MAX_CLAIM_COUNT)
-                .forEach(demand -> listSites(demand, nearestFirst)
-                        .forEach(site -> claimsBySite
-                                .computeIfAbsent(site, _ -> Claims.newBuilder())
-                                .addAnnouncements(demand.createAnnouncement())));
-        Set<String> previousSites = claimedSites;
-        claimedSites = new LinkedHashSet<>(claimsBySite.keySet());
-        previousSites.forEach(site -> claimsBySite.putIfAbsent(site, Claims.newBuilder()));
-        claimsBySite.forEach(
-                (site, claims) -> context.send(site, SiteMessage.newBuilder().setClaims(claims)));
+                .limit(MAX_CLAIM_COUNT)
+                .forEach(demand -> addClaim(demand, nearestFirst, claimsBySite));
+        quotesBySite.keySet().stream()
+                .filter(site -> !claimsBySite.containsKey(site))
+                .forEach(site -> context.send(site, SiteMessage.newBuilder().setClaims(Claims.getDefaultInstance())));
+        quotesBySite.keySet().retainAll(claimsBySite.keySet());
+        claimsBySite.forEach((site, claims) -> {
+            quotesBySite.putIfAbsent(site, List.of());
+            context.send(site, SiteMessage.newBuilder().setClaims(claims));
+        });
+    }
+
+    private void addClaim(Demand demand, List<Peer> nearestFirst, Map<String, Claims.Builder> claimsBySite) {
+        PendingTask task = requireNonNull(pendingTasks.get(demand.spec().getId()));
+        List<String> sites = listSites(demand, task.canLeave ? nearestFirst : List.of());
+        Nomination nomination = nominate(
+                task,
+                sites.stream()
+                        .flatMap(site -> quotesBySite.getOrDefault(site, List.of()).stream()
+                                .filter(quote ->
+                                        quote.getTaskId().equals(demand.spec().getId()))
+                                .map(quote -> new Nomination(site, quote)))
+                        .toList());
+        task.nomination = nomination;
+        for (String site : sites) {
+            Claims.Builder claims = claimsBySite.computeIfAbsent(site, _ -> Claims.newBuilder());
+            claims.addQueries(demand.createAnnouncement());
+            if (nomination != null && nomination.site().equals(site)) {
+                claims.addAnnouncements(demand.createAnnouncement()
+                        .setMachine(nomination.quote().getMachine()));
+            } else if (!context.isLocal(site) && !peers.getPeer(site).hasFormat(3)) {
+                // Such a site gives no quotes, and chooses the machines itself.
+                claims.addAnnouncements(demand.createAnnouncement());
+            }
+        }
+    }
+
+    private static @Nullable Nomination nominate(PendingTask task, List<Nomination> candidates) {
+        Nomination previous = task.nomination;
+        Nomination current = candidates.stream()
+                .filter(candidate -> previous != null
+                        && candidate.site().equals(previous.site())
+                        && candidate.quote().getMachine() == previous.quote().getMachine())
+                .findFirst()
+                .orElse(null);
+        Nomination best = candidates.stream()
+                .min(Comparator.comparingLong(candidate -> candidate.quote().getBlockedNanos()))
+                .orElse(null);
+        if (current == null || best == null) {
+            return best;
+        }
+        // Machines that have been blocked for about as long would only take turns.
+        if (current.quote().getBlockedNanos()
+                <= Math.max(task.timeoutNanos, 2 * best.quote().getBlockedNanos())) {
+            return current;
+        }
+        task.timeoutNanos *= 2;
+        return best;
     }
 
     private List<String> listSites(Demand demand, List<Peer> nearestFirst) {
         TaskSpec spec = demand.spec();
-        boolean canLeave = refusalsByTaskId.get(spec.getId()) != RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
         Stream<String> otherSites = nearestFirst.stream()
-                .filter(peer -> canLeave
-                        && peer.getRtt().getUpperBoundNanos() <= Timing.fromLatencyLimit(spec.getLatencyLimitMs())
+                .filter(peer -> peer.getRtt().getUpperBoundNanos() <= Timing.fromLatencyLimit(spec.getLatencyLimitMs())
                         && demand.allowsSite(peer.getSite())
                         && peer.getLoad().fitsDeclared(Resources.of(spec))
                         && !peer.lacksModel(spec)
                         && !peers.isSilent(peer))
-                .limit(SITES_PER_CLAIM)
+                .limit(MAX_QUERIED_SITE_COUNT)
                 .map(Peer::getId);
-        return Stream.concat(
-                        demand.allowsSite(context.getSite()) ? Stream.of(context.getSiteId()) : Stream.empty(),
-                        otherSites)
-                .toList();
+        return Stream.concat(Stream.of(context.getSiteId()), otherSites).toList();
     }
 
     private static boolean isPending(@Nullable TaskRecord task) {

@@ -5,6 +5,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Quotas;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
@@ -92,7 +93,9 @@ final class EvictionChoice {
             if (rttNanos < nearestNanos
                     && peer.getSite().isInAllowedDistrict(shape)
                     && peer.getLoad().fitsReported(demand)
-                    && Quotas.findExceeded(peer.getLoad().getReport().getQuotasList(), shape, false) == null) {
+                    && Quotas.findExceeded(
+                                    peer.getLoad().getReport().getQuotasList(), shape, MoveCause.MOVE_CAUSE_MAKE_ROOM)
+                            == null) {
                 nearestNanos = rttNanos;
             }
         }

@@ -6,6 +6,7 @@ import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Eviction;
@@ -35,13 +36,6 @@ public final class Evictions {
     private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
     private static final long MAX_RETRY_DELAY = Timing.fromMillis(4000);
     private static final int MAX_BACKGROUND_COUNT = 32;
-
-    /** What the open evictions, and the tasks that are stopping for other moves, will free. */
-    record Leaving(Resources total, Map<Integer, Resources> byMachine) {
-        Resources getOnMachine(int machine) {
-            return byMachine.getOrDefault(machine, Resources.ZERO);
-        }
-    }
 
     private record OpenEviction(MoveCause cause, long sentNanos) {}
 
@@ -146,7 +140,8 @@ public final class Evictions {
         failures.keySet().removeIf(key -> key.cause() == cause);
     }
 
-    Leaving sumLeaving() {
+    /** Returns what the open evictions, and the tasks that are stopping for other moves, will free. */
+    ResourcesByMachine sumLeaving() {
         Resources total = Resources.ZERO;
         Map<Integer, Resources> byMachine = new HashMap<>();
         Set<Long> holdIds = new HashSet<>(openByHoldId.keySet());
@@ -156,10 +151,10 @@ public final class Evictions {
             if (reservation != null) {
                 Resources relief = computeRelief(reservation);
                 total = total.plus(relief);
-                byMachine.merge(reservation.getMachine(), relief, Resources::plus);
+                byMachine.merge(reservation.getMachine(), relief.withoutUplink(), Resources::plus);
             }
         }
-        return new Leaving(total, byMachine);
+        return new ResourcesByMachine(total, byMachine);
     }
 
     /** Returns what the site gains when the task leaves. Forwarding its own task takes some of the uplink back. */

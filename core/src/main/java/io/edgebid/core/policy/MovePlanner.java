@@ -53,11 +53,11 @@ public final class MovePlanner {
     private final ClaimSender claims;
     private Map<String, Long> dueNanosByTaskId = Map.of();
 
-    public MovePlanner(LeaderContext context, PeerTable peers, MoveCoordinator moves) {
+    public MovePlanner(LeaderContext context, PeerTable peers, MoveCoordinator moves, ClaimSender claims) {
         this.context = context;
         this.peers = peers;
         this.moves = moves;
-        this.claims = new ClaimSender(context, peers);
+        this.claims = claims;
         this.tasks = context.getLedger().getTasks();
     }
 

@@ -75,7 +75,9 @@ public final class ReturnPlanner {
     }
 
     private boolean canReturn(TaskRecord task, Resources room) {
-        return Resources.computeNetOfForwarding(task.getSpec()).fitsIn(room)
+        // The origin's other machines may be broken like those on which the task has just failed.
+        return task.getFailures().getLocationsCount() == 0
+                && Resources.computeNetOfForwarding(task.getSpec()).fitsIn(room)
                 && planner.findObstacle(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 

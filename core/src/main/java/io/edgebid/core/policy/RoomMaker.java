@@ -2,12 +2,13 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
+import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.Move;
 import io.edgebid.core.origin.MoveCoordinator;
-import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
@@ -50,15 +51,22 @@ public final class RoomMaker {
 
     private final LeaderContext context;
     private final CapacityPolicy capacity;
+    private final ClaimTable claims;
     private final MoveCoordinator moves;
     private final Evictions evictions;
     private final PlanBackoff backoff;
     private final List<Waiter> waiters = new ArrayList<>();
     private final ScanBudget scanBudget = new ScanBudget();
 
-    public RoomMaker(LeaderContext context, CapacityPolicy capacity, MoveCoordinator moves, Evictions evictions) {
+    public RoomMaker(
+            LeaderContext context,
+            CapacityPolicy capacity,
+            ClaimTable claims,
+            MoveCoordinator moves,
+            Evictions evictions) {
         this.context = context;
         this.capacity = capacity;
+        this.claims = claims;
         this.moves = moves;
         this.evictions = evictions;
         this.backoff = new PlanBackoff(context);
@@ -74,9 +82,9 @@ public final class RoomMaker {
             return false;
         }
         waiters.sort(Comparator.comparing(waiter -> waiter.spec, Demand.URGENCY_ORDER));
-        capacity.clearClaims();
+        claims.clearEvictionClaims();
         EvictionChoice choice = evictions.startChoice();
-        Evictions.Leaving leaving = evictions.sumLeaving();
+        ResourcesByMachine leaving = evictions.sumLeaving();
         boolean evicted = false;
         int waitingCount = 0;
         for (Waiter waiter : waiters) {
@@ -102,7 +110,7 @@ public final class RoomMaker {
     }
 
     private boolean startPlan(Waiter waiter, Plan plan) {
-        capacity.addClaim(plan.machine(), Resources.of(waiter.spec));
+        claims.addEvictionClaim(plan.machine(), Resources.of(waiter.spec));
         plan.evicted().forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM));
         if (plan.evicted().isEmpty()) {
             return false;
@@ -132,21 +140,23 @@ public final class RoomMaker {
         }
     }
 
-    private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice, Evictions.Leaving leaving) {
+    private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice, ResourcesByMachine leaving) {
         long timeLeftNanos = waiter.move.getDemand().deadlineNanos() - context.getNowNanos();
         if (timeLeftNanos <= 0) {
             return null;
         }
         Resources demand = Resources.of(waiter.spec);
+        int priority = waiter.spec.getPriority();
+        ResourcesByMachine claimed =
+                claims.sumClaims(priority, waiter.move.getDemand().cause());
         Resources siteDeficit =
-                demand.getShortfall(capacity.getSiteRoom(waiter.spec).plus(leaving.total()));
-        Announcement.Builder terms = waiter.move.getDemand().createAnnouncement();
+                demand.getShortfall(capacity.getSiteRoom(priority, claimed).plus(leaving.total()));
         Map<Integer, Resources> deficitsByMachine = new LinkedHashMap<>();
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
-            if (!capacity.canRun(machine, terms) || capacity.isAtTaskLimit(machine)) {
+            if (!capacity.canRun(machine, waiter.spec)) {
                 continue;
             }
-            Resources room = capacity.getMachineRoom(machine).plus(leaving.getOnMachine(machine));
+            Resources room = capacity.getMachineRoom(machine, claimed).plus(leaving.getOnMachine(machine));
             Resources deficit = demand.withoutUplink().getExcessOver(room);
             if (deficit.isZero() && siteDeficit.isZero()) {
                 return new Plan(machine, List.of());

@@ -15,10 +15,9 @@ class FailureHistoriesTest {
     private FailureHistory history = FailureHistory.getDefaultInstance();
 
     @Test
-    void taskRestartsInPlaceThenOnOtherSlotsThenOnAnotherMachineThenAtAnotherSite() {
+    void taskRestartsOnOtherSlotsThenOnAnotherMachineThenAtAnotherSite() {
         recordFailure(0, 0);
-        assertThat(history.getLocationsList()).isEmpty();
-        recordFailure(0, 0);
+        assertThat(history.getLocations(0).getSlotsList()).containsExactly(0);
         assertThat(FailureHistories.shouldLeave(history, SITE, 0)).isFalse();
         recordFailure(0, 1);
         assertThat(FailureHistories.shouldLeave(history, SITE, 0)).isTrue();
@@ -27,47 +26,81 @@ class FailureHistoriesTest {
         assertThat(FailureHistories.shouldLeave(history, SITE, 1)).isTrue();
         assertThat(FailureHistories.suspectsSite(history, SITE)).isTrue();
 
-        assertThat(FailureHistories.listCulprits(history, createPosition(2, 0)))
-                .extracting(FailureLocation::getWholeMachine)
-                .containsExactly(true, false);
+        assertThat(FailureHistories.findSuspect(history, createPosition(2, 0)))
+                .extracting(
+                        FailureLocation::getMachine, FailureLocation::getWholeMachine, FailureLocation::getExecutionId)
+                .containsExactly(0, true, 1L);
     }
 
     @Test
-    void taskThatWorksWhereItFailedBlamesAndAvoidsNothing() {
-        recordFailure(0, 0);
+    void taskThatWorksWhereItFailedKeepsNoPenalty() {
         recordFailure(0, 0);
 
-        assertThat(FailureHistories.listCulprits(history, createPosition(0, 0))).isEmpty();
-        assertThat(FailureHistories.recordSuccess(history, createPosition(0, 0)).getLocationsList())
-                .isEmpty();
-        assertThat(FailureHistories.listCulprits(history, createPosition(0, 1))).hasSize(1);
+        assertThat(FailureHistories.findSuspect(history, createPosition(0, 0))).isNull();
+        assertThat(runFor(5000, createPosition(0, 0)).getLocationsList()).isEmpty();
+        assertThat(runFor(5000, createPosition(0, 1)).getLocationsList()).hasSize(1);
     }
 
     @Test
-    void taskThatFailsEverywhereBlamesNothingAndMovesOnlyAsItForgets() {
-        int machine = 0;
-        for (int failureCount = 0; failureCount < 107; failureCount++) {
+    void taskThatFailsEverywhereKeepsNoPenaltyOnceItWorks() {
+        for (int machine = 0; machine < 40; machine++) {
             recordFailure(machine);
-            machine += FailureHistories.shouldLeave(history, SITE, machine) ? 1 : 0;
-            assertThat(history.getLocationsCount()).isLessThanOrEqualTo(FailureHistories.MAX_LOCATION_COUNT);
         }
 
-        assertThat(machine).isEqualTo(5 + 101 / FailureHistories.FAILURES_PER_FORGOTTEN_LOCATION);
-        assertThat(FailureHistories.listCulprits(history, createPosition(1000))).isEmpty();
+        assertThat(history.getLocationsCount()).isEqualTo(FailureHistories.MAX_LOCATION_COUNT);
+        assertThat(FailureHistories.findSuspect(history, createPosition(100))).isNull();
+        assertThat(runFor(4000, createPosition(100)).getLocationsList()).isNotEmpty();
+        assertThat(runFor(5000, createPosition(100)).getLocationsList()).isEmpty();
     }
 
     @Test
-    void countEndsAfterAMinuteAndAvoidanceAfterAnHour() {
-        recordFailure(0);
-        recordFailure(0);
-        history = FailureHistories.recordSuccess(history, createPosition(1));
+    void taskThatCannotLeaveTriesTheOtherMachinesAgain() {
+        List.of(0, 0, 1, 1).forEach(this::recordFailure);
+        assertThat(history.getLocationsCount()).isEqualTo(2);
 
-        assertThat(FailureHistories.expire(history, 59_000)).isEqualTo(history);
-        assertThat(FailureHistories.expire(history, 61_000))
-                .extracting(FailureHistory::getFailureCount, FailureHistory::getLocationsCount)
-                .containsExactly(0, 1);
-        assertThat(FailureHistories.expire(history, 3_601_000).getLocationsList())
-                .isEmpty();
+        recordFailure(1);
+
+        assertThat(history.getLocationsList())
+                .extracting(FailureLocation::getMachine)
+                .containsExactly(1);
+        assertThat(FailureHistories.findSuspect(history, createPosition(0))).isNull();
+    }
+
+    @Test
+    void failureOfAStableExecutionIsNeverReported() {
+        recordFailure(createPosition(0), 59_000, false);
+        assertThat(history.getEvaluated()).isFalse();
+
+        recordFailure(createPosition(0), 60_000, false);
+
+        assertThat(history.getEvaluated()).isTrue();
+    }
+
+    @Test
+    void penaltyEndsAfterAMinuteWhichDoublesWithEachFailedReturn() {
+        recordFailure(0);
+        for (long penaltyMs : List.of(60_000, 120_000, 240_000)) {
+            assertThat(runFor(penaltyMs - 1, createPosition(1)).getLocationsList())
+                    .hasSize(1);
+            history = runFor(penaltyMs, createPosition(1));
+            assertThat(history)
+                    .extracting(FailureHistory::getFailureCount, FailureHistory::getLocationsCount)
+                    .containsOnly(0);
+            recordFailure(createPosition(0), penaltyMs, true);
+        }
+
+        recordFailure(createPosition(1), 60_000, false);
+        assertThat(runFor(60_000, createPosition(2)).getLocationsList()).isEmpty();
+    }
+
+    @Test
+    void historyOfTheEarlierReleaseEndsAfterAMinute() {
+        history = FailureHistory.newBuilder()
+                .setElapsedMs(1000)
+                .addLocations(FailureLocation.newBuilder().setSite(SITE).setWholeMachine(true))
+                .build();
+
+        assertThat(runFor(60_000, createPosition(1)).getLocationsList()).isEmpty();
     }
 
     @Test
@@ -75,6 +108,7 @@ class FailureHistoriesTest {
         assertThat(new Uptime(Uptime.Kind.READY, 5000).provesHealth(100)).isTrue();
         assertThat(new Uptime(Uptime.Kind.READY, 4000).provesHealth(100)).isFalse();
         assertThat(new Uptime(Uptime.Kind.READY, 20_000).provesHealth(10_000)).isFalse();
+        assertThat(new Uptime(Uptime.Kind.READY, 60_000).provesHealth(50_000)).isTrue();
         assertThat(new Uptime(Uptime.Kind.NEVER_READY, 59_000).provesHealth(100))
                 .isFalse();
         assertThat(new Uptime(Uptime.Kind.NEVER_READY, 60_000).provesHealth(100))
@@ -84,16 +118,26 @@ class FailureHistoriesTest {
         assertThat(new Uptime(Uptime.Kind.COMPLETED, 50).provesHealth(100)).isFalse();
     }
 
+    private FailureHistory runFor(long durationMs, Position position) {
+        return FailureHistories.recordProgress(
+                history, position, new Uptime(Uptime.Kind.READY, durationMs), history.getElapsedMs() + durationMs);
+    }
+
     private void recordFailure(int machine, Integer... slots) {
+        recordFailure(createPosition(machine, slots), 100, false);
+    }
+
+    private void recordFailure(Position position, long runMs, boolean failedReturn) {
         long sequenceNumber = history.getFencingToken() + 1;
         history = FailureHistories.recordFailure(
                 history,
                 new Failure(
-                        createPosition(machine, slots),
+                        position,
                         sequenceNumber,
                         sequenceNumber,
-                        history.getElapsedMs() + 100,
-                        100,
+                        history.getElapsedMs() + runMs,
+                        runMs,
+                        failedReturn,
                         "exited"));
     }
 

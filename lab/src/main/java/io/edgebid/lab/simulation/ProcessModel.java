@@ -2,6 +2,7 @@ package io.edgebid.lab.simulation;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
@@ -12,6 +13,7 @@ import io.edgebid.node.platform.EventLoop;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Makes a node's simulated executions behave as real processes: slow to stop, limited, and liable to fail. */
@@ -24,6 +26,7 @@ public final class ProcessModel {
     private List<String> models = List.of();
     private boolean runsProcesses;
     private FaultInjector faults = (_, _) -> Fault.NONE;
+    private Predicate<TaskSpec> isSourceOffline = _ -> false;
     private int maxExecutionCount;
     private int maxSlotsPerExecution;
 
@@ -57,6 +60,11 @@ public final class ProcessModel {
         this.faults = faults;
     }
 
+    /** Every execution, running or new, fails while the source of its task, such as a camera, is offline. */
+    public void setSourceOutage(Predicate<TaskSpec> isSourceOffline) {
+        this.isSourceOffline = isSourceOffline;
+    }
+
     /** Sets the limits that the node reports. 0 is no limit. */
     public void setLimits(int maxExecutionCount, int maxSlotsPerExecution) {
         this.maxExecutionCount = maxExecutionCount;
@@ -64,8 +72,17 @@ public final class ProcessModel {
     }
 
     TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
-        SimulatedExecutor executor =
-                new SimulatedExecutor((assignment, slots) -> faults.chooseFault(assignment, slots));
+        SimulatedExecutor executor = new SimulatedExecutor(new FaultInjector() {
+            @Override
+            public Fault chooseFault(Assignment assignment, List<Integer> slots) {
+                return faults.chooseFault(assignment, slots);
+            }
+
+            @Override
+            public boolean isSourceOffline(TaskSpec spec) {
+                return isSourceOffline.test(spec);
+            }
+        });
         return new TaskExecutor() {
             @Override
             public List<String> listModels() {

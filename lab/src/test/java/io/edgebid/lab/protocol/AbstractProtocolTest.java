@@ -16,6 +16,7 @@ import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
@@ -90,6 +91,28 @@ abstract class AbstractProtocolTest {
 
     ClientReply sendRequest(String site, ClientRequest.Builder request) {
         return city.awaitReply(city.startRequest(site, request));
+    }
+
+    Answer submitToHost(String origin, TaskSpec.Builder task, String host) {
+        return sendRequest(
+                        origin,
+                        ClientRequest.newBuilder()
+                                .setSubmit(SubmitTask.newBuilder().setSpec(task).setHost(host)))
+                .getAnswer();
+    }
+
+    Answer predictAnswer(String origin, TaskSpec.Builder task) {
+        return sendRequest(
+                        origin,
+                        ClientRequest.newBuilder()
+                                .setDryRun(SubmitTask.newBuilder().setSpec(task)))
+                .getAnswer();
+    }
+
+    void assertNoQuarantine(String site) {
+        assertThat(city.getSite(site))
+                .extracting(SiteView::getQuarantinedMachineCount, SiteView::getQuarantinedSlotCount)
+                .containsOnly(0);
     }
 
     /** Submits the tasks {@code prefix-0}, {@code prefix-1} and so on at the same moment. */

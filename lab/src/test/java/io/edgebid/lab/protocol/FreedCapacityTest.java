@@ -90,27 +90,6 @@ class FreedCapacityTest extends AbstractProtocolTest {
         placeTasks(ORIGIN, "small", 6, ORIGIN);
     }
 
-    @Test
-    void pendingTaskWithALowerPriorityTakesRoomThatHasStoppedGrowing() {
-        city = CityFixture.builder()
-                .addSite(createSiteWithOneWorker(ORIGIN, 4))
-                .addSite(createSiteWithOneWorker(SPARE, 5))
-                .startCity();
-        placeTasks(ORIGIN, "occupant", 4, ORIGIN);
-        assertPlaced(
-                city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(4).setPriority(9)), SPARE);
-        assertPlaced(submitSmallTask(ORIGIN, 0), SPARE);
-        city.getNode(SPARE, 3).cutPower();
-        city.advanceMillis(5000);
-
-        city.cancelTask(ORIGIN, "occupant-0");
-        city.advanceMillis(4000);
-        assertThat(city.listRunningSites("small-0")).isEmpty();
-        city.advanceMillis(2500);
-
-        assertRunningAt("small-0", ORIGIN);
-    }
-
     private Answer submitSmallTask(String site, int priority) {
         return city.submitTask(site, createTask("small-" + smallTaskCount++).setPriority(priority));
     }

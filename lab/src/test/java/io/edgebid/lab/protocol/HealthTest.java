@@ -1,6 +1,5 @@
 package io.edgebid.lab.protocol;
 
-import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_FAILED;
 import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_QUARANTINED;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_QUARANTINED;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_QUARANTINE_ENDED;
@@ -20,14 +19,13 @@ import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.Outcome;
-import io.edgebid.core.proto.SiteView;
-import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -44,41 +42,59 @@ class HealthTest extends AbstractProtocolTest {
     private int startCount;
 
     @Test
-    void taskLeavesABadMachineWhichIsQuarantinedUntilItWorks() {
+    void badMachineIsQuarantinedOnceTwoTasksHaveFailedThereAtDifferentTimes() {
         city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
-        quarantineBadMachine();
+        injectFault(ORIGIN, (assignment, _) -> assignment.getMachine() == BAD_MACHINE);
+        createIds("early", 2).forEach(id -> city.submitPinnedTask(ORIGIN, createTask(id), BAD_MACHINE));
+        city.advanceMillis(12_000);
+        assertNoQuarantine(ORIGIN);
+
+        submitAndWait(TASK, BAD_MACHINE);
 
         assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
-        assertThat(city.listExecutions(TASK)).extracting(Execution::machine).containsExactly(0, 0, 0, 1);
+        assertThat(city.listExecutions(TASK)).extracting(Execution::machine).containsExactly(0, 0, 1);
         assertThat(getMachine(ORIGIN, BAD_MACHINE).getQuarantineReason()).contains(TASK, "a simulated fault ended it");
         assertThat(city.getSite(ORIGIN).getQuarantinedMachineCount()).isEqualTo(1);
-        assertThat(awaitAnswers(startSubmissions(ORIGIN, "new", 9)))
-                .noneMatch(answer -> answer.getSite().equals(ORIGIN) && answer.getMachine() == BAD_MACHINE);
-        assertThat(city.submitPinnedTask(ORIGIN, createTask("pinned"), BAD_MACHINE)
-                        .getCandidatesList())
-                .extracting(CandidateView::getReason)
-                .containsExactly(DECLINE_REASON_QUARANTINED);
-        // Until the other site has a new load report.
-        city.advanceMillis(5000);
-        assertThat(predictAnswer(/* origin= */ HOST, /* host= */ ORIGIN).getOutcome())
-                .isEqualTo(Outcome.OUTCOME_REFUSED);
+    }
 
-        city.advanceMillis(30_000);
-        assertThat(city.submitTask(ORIGIN, createTask("failed-trial")).getMachine())
-                .isEqualTo(BAD_MACHINE);
-        city.advanceMillis(10_000);
-        assertThat(city.listExecutions("failed-trial")).hasSize(2);
-        assertThat(getMachine(ORIGIN, BAD_MACHINE).getQuarantined()).isTrue();
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void quarantinedMachineTakesOnlyASubmissionThatFitsNowhereElse(String origin) {
+        city = CityFixture.builder().addSites(ORIGIN, HOST, SPARE).startCity();
+        quarantineBadMachine();
+        assertPlaced(city.submitTask(HOST, createTask("running")), HOST);
 
-        injectFault(ORIGIN, (_, _) -> false);
-        city.advanceMillis(60_000);
-        for (String id : createIds("trial", 3)) {
-            city.submitTask(ORIGIN, createTask(id));
-            city.advanceMillis(9000);
+        // The city's other 32 slots have three tasks.
+        for (String id : createIds("new", 29)) {
+            Answer answer = city.submitTask(origin, createTask(id));
+            assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+            assertThat(List.of(answer.getSite(), answer.getMachine())).isNotEqualTo(List.of(ORIGIN, BAD_MACHINE));
         }
+        assertThat(city.offloadTask(HOST, "running").getCandidatesList())
+                .extracting(CandidateView::getReason)
+                .contains(DECLINE_REASON_QUARANTINED);
+        assertThat(predictAnswer(origin, createTask("last")).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        injectFault(ORIGIN, (_, _) -> false);
+        assertPlaced(city.submitTask(origin, createTask("last").setAcceleratorSlots(4)), ORIGIN);
+
+        city.advanceMillis(9000);
+        assertThat(listQuarantineEvents(ORIGIN)).containsExactly(EVENT_KIND_QUARANTINED, EVENT_KIND_QUARANTINE_ENDED);
+    }
+
+    @Test
+    void quarantineEndsByTimeAndOneFailureRenewsItForTwiceAsLong() {
+        city = CityFixture.builder().addSites(ORIGIN).startCity();
+        quarantineBadMachine();
+        city.advanceMillis(60_000);
         assertNoQuarantine(ORIGIN);
-        assertThat(listQuarantineEvents(ORIGIN)).startsWith(EVENT_KIND_QUARANTINED, EVENT_KIND_QUARANTINE_ENDED);
-        createIds("new", 9).forEach(id -> assertThat(city.listExecutions(id)).hasSize(1));
+
+        city.submitPinnedTask(ORIGIN, createTask("next"), BAD_MACHINE);
+        city.advanceMillis(1000);
+        assertThat(city.listExecutions("next")).extracting(Execution::machine).containsExactly(0, 1);
+        city.advanceMillis(115_000);
+        assertThat(getMachine(ORIGIN, BAD_MACHINE).getQuarantined()).isTrue();
+        city.advanceMillis(8000);
+        assertNoQuarantine(ORIGIN);
     }
 
     @Test
@@ -95,70 +111,89 @@ class HealthTest extends AbstractProtocolTest {
     }
 
     @Test
-    void badSlotIsQuarantinedAloneUntilItWorks() {
-        city = CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 4)).startCity();
-        injectFault(ORIGIN, (_, slots) -> slots.contains(0));
-        city.submitTask(ORIGIN, createTask(TASK));
-        city.advanceMillis(12_000);
+    void inheritedQuarantineEndsByTime() {
+        city = CityFixture.builder().addSites(ORIGIN).startCity();
+        quarantineBadMachine();
+        restartSite(ORIGIN);
 
-        assertThat(getMachine(ORIGIN, 3).getQuarantined()).isFalse();
-        assertThat(getMachine(ORIGIN, 3).getQuarantinedSlotsList()).containsExactly(0);
-        placeTasks(ORIGIN, "new", 2, ORIGIN);
-        assertThat(city.submitTask(ORIGIN, createTask("excess")).getCandidatesList())
-                .extracting(CandidateView::getReason)
-                .containsExactly(DECLINE_REASON_QUARANTINED);
+        city.advanceMillis(60_000);
 
-        injectFault(ORIGIN, (_, _) -> false);
-        city.advanceMillis(30_000);
-        createIds("new", 2).forEach(id -> assertThat(city.listExecutions(id)).hasSize(1));
-        assertPlaced(city.submitTask(ORIGIN, createTask("trial")), ORIGIN);
-        city.advanceMillis(9000);
         assertNoQuarantine(ORIGIN);
     }
 
-    @Test
-    void taskLeavesASiteWhereItFailsAndIsNotSentBack() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 8000})
+    void badSlotIsQuarantinedAloneAndChosenLastUntilItWorks(int failureDelayMs) {
+        city = CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 5)).startCity();
+        Fault fault = new Fault(Fault.NEVER, Timing.fromMillis(failureDelayMs));
+        city.getNode(ORIGIN, 3).getProcessModel().setFaults((_, slots) -> slots.contains(0) ? fault : Fault.NONE);
+        for (String id : createIds(TASK, 2)) {
+            submitAndWait(id, 3);
+            city.advanceMillis(4 * failureDelayMs);
+        }
 
+        assertThat(getMachine(ORIGIN, 3).getQuarantined()).isFalse();
+        assertThat(getMachine(ORIGIN, 3).getQuarantinedSlotsList()).containsExactly(0);
+        placeTasks(ORIGIN, "during", 1, ORIGIN);
+        city.advanceMillis(60_000);
+        assertNoQuarantine(ORIGIN);
+        placeTasks(ORIGIN, "after", 1, ORIGIN);
+        city.advanceMillis(10_000);
+        List.of("during-0", "after-0").forEach(id -> assertExecutionSites(id, ORIGIN));
+    }
+
+    @Test
+    void executionThatWorksBetweenTwoFailuresClearsTheFirst() {
+        city = CityFixture.builder().addSites(ORIGIN).startCity();
+        injectFault(
+                ORIGIN,
+                (assignment, _) -> assignment.getMachine() == BAD_MACHINE
+                        && assignment.getSpec().getId().startsWith(TASK));
+
+        submitAndWait(TASK + "-0", BAD_MACHINE);
+        city.submitPinnedTask(
+                ORIGIN, createTask("healthy").setAcceleratorSlots(4).setDurationMs(2000), BAD_MACHINE);
+        city.advanceMillis(10_000);
+        submitAndWait(TASK + "-1", BAD_MACHINE);
+
+        assertThat(listQuarantineEvents(ORIGIN)).isEmpty();
+    }
+
+    @Test
+    void machineOnWhichATaskFailedIsChosenLast() {
         city = CityFixture.builder()
-                .addSite(createSiteWithPolicy(ORIGIN, 4, RETURNING))
+                .addSite(createSiteWithOneWorker(ORIGIN, 4))
                 .addSites(HOST, SPARE)
                 .startCity();
         injectFault(ORIGIN, (_, _) -> true);
         city.submitTask(ORIGIN, createTask(TASK));
-        city.advanceMillis(30_000);
-
+        city.advanceMillis(10_000);
         String host = city.getTask(ORIGIN, TASK).getSite();
-        assertExecutionSites(TASK, ORIGIN, ORIGIN, ORIGIN, host);
-        assertThat(city.recallTask(ORIGIN, TASK).getCandidatesList())
-                .extracting(CandidateView::getReason)
-                .containsExactly(DECLINE_REASON_FAILED);
-        // Its only machine.
-        assertNoQuarantine(ORIGIN);
 
         city.listNodes(host).forEach(SimulatedNode::kill);
-        city.advanceMillis(20_000);
-        assertExecutionSites(TASK, ORIGIN, ORIGIN, ORIGIN, host, host.equals(HOST) ? SPARE : HOST);
+        city.advanceMillis(10_000);
+        assertExecutionSites(TASK, ORIGIN, ORIGIN, host, host.equals(HOST) ? SPARE : HOST);
+
+        injectFault(ORIGIN, (_, _) -> false);
+        assertPlaced(city.offloadTask(ORIGIN, TASK), ORIGIN);
     }
 
     @Test
-    void workingTaskDoesNotReturnToTheUntriedMachinesOfABrokenSite() {
+    void taskReturnsToABrokenSiteEverMoreRarely() {
         startCityWithReturns();
         injectFault(ORIGIN, (_, _) -> true);
         city.submitTask(ORIGIN, createTask(TASK));
 
-        city.advanceMillis(60_000);
+        city.advanceMillis(410_000);
 
-        assertExecutionSites(TASK, ORIGIN, ORIGIN, ORIGIN, ORIGIN, HOST);
-    }
-
-    @Test
-    void taskReturnsToASiteAtWhichItHasWorkedSinceItFailed() {
-        startCityWithReturns();
-        quarantineBadMachine();
-
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
-        city.advanceMillis(5000);
-
+        // After 0, 1 and 3 minutes it fails twice on one machine and once on another.
+        assertThat(city.listExecutions(TASK))
+                .extracting(Execution::site)
+                .isEqualTo(Collections.nCopies(3, List.of(ORIGIN, ORIGIN, ORIGIN, HOST)).stream()
+                        .flatMap(List::stream)
+                        .toList());
+        injectFault(ORIGIN, (_, _) -> false);
+        city.advanceMillis(30_000);
         assertRunningAt(TASK, ORIGIN);
     }
 
@@ -175,7 +210,7 @@ class HealthTest extends AbstractProtocolTest {
 
         injectFault(ORIGIN, (_, _) -> false);
         city.getNode(HOST, 3).kill();
-        city.advanceMillis(15_000);
+        city.advanceMillis(6000);
 
         assertRunningAt(TASK, ORIGIN);
     }
@@ -204,7 +239,7 @@ class HealthTest extends AbstractProtocolTest {
             assertThat(city.listExecutions(id)).hasSize(10);
             assertThat(city.getTask(ORIGIN, id).getFailureCount()).isEqualTo(10);
             assertThat(city.listExecutions(id).stream().map(Execution::site).distinct())
-                    .hasSizeBetween(2, 3);
+                    .hasSizeGreaterThan(1);
         }
 
         sites.forEach(site -> injectFault(site, (_, _) -> false));
@@ -231,7 +266,7 @@ class HealthTest extends AbstractProtocolTest {
     }
 
     @Test
-    void taskWithRecurringOutagesBlamesSlotsOnceAndNoMachineThatRunsItsModel() {
+    void taskWithRecurringOutagesQuarantinesNothing() {
         city = CityFixture.builder().addSites(ORIGIN, HOST, SPARE).startCity();
         List<String> sites = List.of(ORIGIN, HOST, SPARE);
         sites.forEach(site -> IntStream.range(0, 3)
@@ -243,23 +278,15 @@ class HealthTest extends AbstractProtocolTest {
         city.submitTask(ORIGIN, createTask(TASK));
         city.advanceMillis(300_000);
 
-        assertThat(sites)
-                .extracting(site -> city.getSite(site).getQuarantinedMachineCount())
-                .containsOnly(0);
-        assertThat(sites.stream()
-                        .mapToInt(site -> city.getSite(site).getQuarantinedSlotCount())
-                        .sum())
-                .isLessThanOrEqualTo(2);
+        sites.forEach(site -> assertThat(listQuarantineEvents(site)).isEmpty());
     }
 
     @Test
-    void manyBadMachinesAreQuarantinedWhileTheModelWorksOnAnother() {
+    void manyBadMachinesAreQuarantined() {
         city = CityFixture.builder().addSite(ORIGIN, 5, 4).addSites(HOST).startCity();
         injectFault(ORIGIN, (assignment, _) -> assignment.getMachine() < 3);
-        city.submitPinnedTask(ORIGIN, createTask(TASK), 4);
-        IntStream.range(0, 3).forEach(machine -> city.submitPinnedTask(ORIGIN, createTask("on-" + machine), machine));
 
-        city.advanceMillis(20_000);
+        IntStream.range(0, 6).forEach(index -> submitAndWait("task-" + index, index / 2));
 
         assertThat(city.getSite(ORIGIN).getQuarantinedMachineCount()).isEqualTo(3);
     }
@@ -274,31 +301,21 @@ class HealthTest extends AbstractProtocolTest {
 
     private void quarantineBadMachine() {
         injectFault(ORIGIN, (assignment, _) -> assignment.getMachine() == BAD_MACHINE);
-        city.submitPinnedTask(ORIGIN, createTask(TASK), BAD_MACHINE);
-        city.advanceMillis(12_000);
+        submitAndWait("earlier", BAD_MACHINE);
+        submitAndWait(TASK, BAD_MACHINE);
         assertThat(getMachine(ORIGIN, BAD_MACHINE).getQuarantined()).isTrue();
+    }
+
+    /** Waits until a task that fails on {@code machine} has worked elsewhere. */
+    private void submitAndWait(String taskId, int machine) {
+        city.submitPinnedTask(ORIGIN, createTask(taskId), machine);
+        city.advanceMillis(11_000);
     }
 
     private void injectFault(String site, BiPredicate<Assignment, List<Integer>> fails) {
         city.listNodes(site)
                 .forEach(node -> node.getProcessModel()
                         .setFaults((assignment, slots) -> fails.test(assignment, slots) ? CRASH : Fault.NONE));
-    }
-
-    private void assertNoQuarantine(String site) {
-        assertThat(city.getSite(site))
-                .extracting(SiteView::getQuarantinedMachineCount, SiteView::getQuarantinedSlotCount)
-                .containsOnly(0);
-    }
-
-    private Answer predictAnswer(String origin, String host) {
-        return sendRequest(
-                        origin,
-                        ClientRequest.newBuilder()
-                                .setDryRun(SubmitTask.newBuilder()
-                                        .setSpec(createTask("predicted"))
-                                        .setHost(host)))
-                .getAnswer();
     }
 
     private MachineView getMachine(String site, int machine) {

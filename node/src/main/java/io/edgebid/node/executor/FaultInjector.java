@@ -1,12 +1,18 @@
 package io.edgebid.node.executor;
 
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 
 /** Decides, as each execution of a {@link SimulatedExecutor} starts, how it misbehaves. */
 @FunctionalInterface
 public interface FaultInjector {
     Fault chooseFault(Assignment assignment, List<Integer> slots);
+
+    /** Asked at each step. An execution fails once the input of its task is missing. */
+    default boolean isSourceOffline(TaskSpec spec) {
+        return false;
+    }
 
     /**
      * Both delays count from the execution's start, and take effect at the worker's next step.

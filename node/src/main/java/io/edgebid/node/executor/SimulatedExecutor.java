@@ -6,6 +6,7 @@ import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.nio.ByteBuffer;
@@ -80,6 +81,7 @@ public final class SimulatedExecutor implements TaskExecutor {
     }
 
     private final class SimulatedExecution implements Execution {
+        private final TaskSpec spec;
         private final WorkProfile profile;
         private final ModelKey modelKey;
         private final ResidentModel model;
@@ -93,7 +95,8 @@ public final class SimulatedExecutor implements TaskExecutor {
 
         SimulatedExecution(Assignment assignment, List<Integer> slots, long nowNanos) {
             this.slots = slots;
-            profile = WorkProfile.of(assignment.getSpec());
+            spec = assignment.getSpec();
+            profile = WorkProfile.of(spec);
             modelKey =
                     new ModelKey(assignment.getMachine(), assignment.getSpec().getModel());
             model = residentModels.computeIfAbsent(modelKey, _ -> new ResidentModel(nowNanos + profile.loadNanos()));
@@ -110,7 +113,7 @@ public final class SimulatedExecutor implements TaskExecutor {
         @Override
         public void advance(long nowNanos, long expiryNanos) {
             advancedNanos = nowNanos;
-            if (nowNanos - startNanos >= fault.failureDelayNanos()) {
+            if (nowNanos - startNanos >= fault.failureDelayNanos() || faults.isSourceOffline(spec)) {
                 end("a simulated fault ended it");
             } else {
                 updateReadiness();

@@ -70,8 +70,7 @@ public final class Coverage implements SimulationListener {
         CAPACITY_REDECLARED,
         MACHINE_QUARANTINE,
         SLOT_QUARANTINE,
-        TRIAL_AFTER_REPAIR,
-        ACCUSATION_OF_ANOTHER_SITE,
+        FAILURE_REPORT_TO_ANOTHER_SITE,
         WIDESPREAD_FAILURE,
         DRAIN_AWAITING_ANOTHER_ORIGIN,
         EVICTION_OF_HOSTED_TASK,
@@ -249,7 +248,7 @@ public final class Coverage implements SimulationListener {
                 message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED,
                 Situation.TASK_RETURNED_TO_ORIGIN);
         recordDecline(message.getDecline().getReason());
-        recordIf(message.hasHealth(), Situation.ACCUSATION_OF_ANOTHER_SITE);
+        recordIf(message.hasFailureReport(), Situation.FAILURE_REPORT_TO_ANOTHER_SITE);
         recordIf(message.getStatus().getFailures().getWidespread(), Situation.WIDESPREAD_FAILURE);
         recordIf(message.hasDrain(), Situation.DRAIN_AWAITING_ANOTHER_ORIGIN);
         recordIf(message.hasEviction(), Situation.EVICTION_OF_HOSTED_TASK);

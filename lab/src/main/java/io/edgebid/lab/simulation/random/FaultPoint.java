@@ -93,7 +93,7 @@ enum FaultPoint {
             case EVICTION -> EVICTION;
             case RELEASE, RELAYED_RELEASE -> RELEASE;
             case STATUS -> classifyStatus(message.getStatus());
-            case PROBE, PROBE_REPLY, HEALTH, DRAIN, CLAIMS, BODY_NOT_SET -> PROBE;
+            case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, BODY_NOT_SET -> PROBE;
             case LEASE_REQUEST -> LEASE_REQUEST;
             case LEASE_GRANT -> LEASE_GRANT;
             case WITNESS_REQUEST -> message.getWitnessRequest().getRevoke() ? REVOCATION : WITNESS_REQUEST;

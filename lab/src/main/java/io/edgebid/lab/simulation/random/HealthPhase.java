@@ -29,8 +29,11 @@ import java.util.stream.Stream;
  */
 final class HealthPhase {
     private static final long FAULT_DURATION_NANOS = Timing.fromMillis(10_000);
+    /** Long enough for tasks to fail at different times. */
+    private static final long SUBMISSION_PERIOD_NANOS = Timing.fromMillis(30_000);
+
     private static final long POLL_INTERVAL_NANOS = Timing.fromMillis(5000);
-    /** The longest backoff is 32 s, and a task may have to forget several locations or a machine wait for several trials. */
+    /** The longest backoff is 32 s, and a task may have to try several machines. */
     private static final long TIMEOUT_NANOS = Timing.fromMillis(1_200_000);
     /** Long enough for a task that works to prove it, and for the verdict to reach its earlier hosts. */
     private static final long VERDICT_NANOS = Timing.fromMillis(15_000);
@@ -71,12 +74,13 @@ final class HealthPhase {
         city.reportEvent(defects::toString);
         defects.inject(city);
         faults.start(FAULT_DURATION_NANOS);
-        for (int remainingCount = random.nextInt(2, 12); remainingCount > 0; remainingCount--) {
+        for (int remainingCount = random.nextInt(2, 16); remainingCount > 0; remainingCount--) {
             String origin = drawElement(random, reader.listSiteIds());
-            SubmitTask.Builder submission = createSubmission(drawElement(random, List.of(1, 1, 2)), 3_600_000);
-            city.getEvents().schedule(random.nextLong(FAULT_DURATION_NANOS), () -> sendSubmission(origin, submission));
+            SubmitTask.Builder submission = createSubmission(drawElement(random, List.of(1, 1, 2)));
+            city.getEvents()
+                    .schedule(random.nextLong(SUBMISSION_PERIOD_NANOS), () -> sendSubmission(origin, submission));
         }
-        city.getEvents().advanceTime(FAULT_DURATION_NANOS + VERDICT_NANOS);
+        city.getEvents().advanceTime(SUBMISSION_PERIOD_NANOS);
         return Stream.<Supplier<List<String>>>of(
                         () -> waitUntilEmpty(this::listStuckTasks),
                         this::listWrongQuarantines,
@@ -86,8 +90,7 @@ final class HealthPhase {
                             return waitUntilEmpty(() -> ConvergenceCheck.findFailures(city, history));
                         },
                         () -> {
-                            cancelAllTasks();
-                            return waitUntilEmpty(this::offerTrials);
+                            return waitUntilEmpty(this::listQuarantines);
                         },
                         () -> Checker.findViolations(city.createRecord(history)).stream()
                                 .filter(violation -> violation.rule().isSafety())
@@ -171,38 +174,16 @@ final class HealthPhase {
         return failures;
     }
 
-    /** Cancels every task, so that trials have room. */
-    private void cancelAllTasks() {
-        for (String site : reader.listSiteIds()) {
-            reader.listTasks(site)
-                    .forEach(task -> reader.callSite(
-                            site,
-                            ClientRequest.newBuilder()
-                                    .setCancelTaskId(task.getSpec().getId())));
-        }
+    private List<String> listQuarantines() {
+        return reader.listSiteIds().stream()
+                .flatMap(site -> reader.listMachines(site).stream()
+                        .filter(HealthPhase::isQuarantined)
+                        .map(machine -> "lasting_quarantine: a repaired machine of site %s is {%s}"
+                                .formatted(site, formatMessage(machine))))
+                .toList();
     }
 
-    /** Submits a short task to each machine that has a quarantine and can take tasks, and lists those machines. */
-    private List<String> offerTrials() {
-        List<String> failures = new ArrayList<>();
-        for (String site : reader.listSiteIds()) {
-            List<MachineView> machines = reader.listMachines(site);
-            for (int index = 0; index < machines.size(); index++) {
-                if (isQuarantined(machines.get(index)) && !machines.get(index).getDraining()) {
-                    SubmitTask.Builder trial = createSubmission(1, 20_000).setMachine(index);
-                    // No reserve keeps it out, and no watermark can move it away.
-                    trial.getSpecBuilder().setPriority(9).setLatencyLimitMs(1);
-                    sendSubmission(site, trial);
-                    coverage.recordIf(true, Coverage.Situation.TRIAL_AFTER_REPAIR);
-                    failures.add("lasting_quarantine: repaired machine %d of site %s is {%s}"
-                            .formatted(index, site, formatMessage(machines.get(index))));
-                }
-            }
-        }
-        return failures;
-    }
-
-    private SubmitTask.Builder createSubmission(int slotCount, long durationMs) {
+    private SubmitTask.Builder createSubmission(int slotCount) {
         return SubmitTask.newBuilder()
                 .setSpec(TaskSpec.newBuilder()
                         .setId("health-" + taskCount++)
@@ -210,7 +191,7 @@ final class HealthPhase {
                         .setAcceleratorSlots(slotCount)
                         .setMemoryMib(512)
                         .setLatencyLimitMs(200)
-                        .setDurationMs(durationMs)
+                        .setDurationMs(3_600_000)
                         .setPriority(random.nextInt(10)));
     }
 

@@ -180,10 +180,17 @@ final class NetworkFaults implements SimulationListener {
                     EVICTION,
                     EVICTION_REFUSAL,
                     RELAYED_RELEASE,
-                    HEALTH,
+                    FAILURE_REPORT,
                     DRAIN -> true;
-            case PROBE, PROBE_REPLY, LEASE_REQUEST, LEASE_GRANT, WITNESS_REQUEST, WITNESS_REPLY, CLAIMS, BODY_NOT_SET ->
-                false;
+            case PROBE,
+                    PROBE_REPLY,
+                    LEASE_REQUEST,
+                    LEASE_GRANT,
+                    WITNESS_REQUEST,
+                    WITNESS_REPLY,
+                    CLAIMS,
+                    CLAIM_QUOTES,
+                    BODY_NOT_SET -> false;
         };
     }
 
