@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Peer addresses without a name server](peer-addresses.md)
 - [Input from newer or faulty peers](peer-input.md)
 - [Process health](process-health.md)
+- [Stopping a task's processes](process-stop.md)
 - [Stored answers and ended tasks](retained-rows.md)
 - [Peers of another release](rolling-upgrades.md)
 - [Snapshot positions and MicroRaft's ring buffer](snapshot-positions.md)

@@ -41,6 +41,25 @@ One case remains: a model without the setting that hangs on a node where it has 
 Dropping time would have moved `elapsed_ms` backward, and checkpoints are ordered by it: newer states would have been
 ignored until it caught up. The reported value therefore never falls, and gains 1 ms with each new state.
 
+## Explicit readiness
+
+Provisional time was a guess, and wrong in the default case: a task of 2 s with a 3 s load completed without working, on every node
+where its model had never been ready. The reverse held too: `llama-server` never prints a report, so it served without being `ready`.
+A model now has `readiness`, and a command that never reports fails after 600 s with an error that names the setting. The provisional time, the memory of
+which models report, and the estimate of a process's reporting period are gone. A stopped helper is now found only by `heartbeat_timeout_s`.
+The stopped command and the closed port remain: they only clear `ready`, and any later report overrules them.
+
+Each new state still gains 1 ms, now always: a final checkpoint can follow a periodic one within the same millisecond of running time.
+
+## The node's own trouble
+
+| Trouble | How its test failed before | Now |
+|---|---|---|
+| The node pauses for 1.8 s, twice | Two restarts for `heartbeat_timeout_s`. The first version of the test passed: the reader usually wins the race with the check, unless the task has filled its pipe | Timeouts run on `ActiveClock`, which skips a gap of over 200 ms between the worker's steps. Restarting the timeouts after a pause was rejected: a collection every few seconds would hide a hang for good |
+| `host` does not resolve | The task could not bind, and never became ready | Processes and probes get the last known address, or the wildcard. Always using the wildcard is simpler, but would open tasks on every interface, and close them on a network with only IPv6 |
+| A response trickles | A probe with a timeout of 0.5 s was still open after 10 s | The request runs on a virtual thread, which an interrupt ends |
+| Nobody reads standard error | Tasks blocked before their report | `LogBuffer` replaces `System.err`, so it also covers the JDK's warnings. Logback's `AsyncAppender` counts no drops, and bounds events, not bytes |
+
 ## What else was found
 
 - Giving the simulated executor the real slot allocator failed several of the suite's random seeds (126, 208, 221 and 235

@@ -20,6 +20,10 @@ record CommandProcesses(Path directory) {
 
     /** {@code commandLine} is split at spaces. */
     Process startCommand(String commandLine) throws IOException {
+        return createBuilder(commandLine).start();
+    }
+
+    ProcessBuilder createBuilder(String commandLine) {
         List<String> command = new ArrayList<>(List.of(NodeJvm.getExecutable(), "-Djava.io.tmpdir=" + directory));
         command.addAll(new NodeJvm(Main.class.getName(), List.of()).listOptions());
         command.add(Main.class.getName());
@@ -27,8 +31,7 @@ record CommandProcesses(Path directory) {
         return new ProcessBuilder(command)
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("command.log").toFile())
-                .start();
+                .redirectOutput(directory.resolve("command.log").toFile());
     }
 
     /** Returns the command's output. */

@@ -39,7 +39,7 @@ class HostedProcessTest {
                 process_executor:
                   models:
                     oversized:
-                      command: [sh, -c, 'printf "edgebid:checkpoint %%5000s\\n" x; echo edgebid:ready; sleep 600']
+                      command: [sh, -c, 'printf "edgebid:checkpoint %%1048577s\\n" x; echo edgebid:ready; sleep 600']
                     camera:
                       command: [sh, -c, 'grep -q %s && echo edgebid:ready; sleep 600']
                       secret_directory: %s
@@ -57,8 +57,8 @@ class HostedProcessTest {
     void droppedCheckpointShowsInTheOriginsStatusAndHistory() throws Exception {
         startTask("--model oversized");
 
-        assertThat(runClientCommand("status gate")).contains("checkpoint not stored", "4096 bytes");
-        assertThat(runClientCommand("history gate")).contains("4096 bytes");
+        assertThat(runClientCommand("status gate")).contains("checkpoint not stored", "1048576 bytes");
+        assertThat(runClientCommand("history gate")).contains("1048576 bytes");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.edgebid.cli.operations;
 
 import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.platform.LogBuffer;
 import io.edgebid.node.server.NodeServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,23 +29,26 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     public static int runNode(Path configFile) throws IOException, InterruptedException {
-        NodeServer server = new NodeServer(ResolvedConfig.load(configFile), NodeCommand::haltProcess);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
+        LogBuffer log = LogBuffer.install();
+        Runtime.getRuntime().addShutdownHook(new Thread(log::drain, "log-drain"));
+        NodeServer server = new NodeServer(ResolvedConfig.load(configFile), error -> haltProcess(error, log));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, log), "shutdown"));
         server.start();
         new CountDownLatch(1).await();
         return ExitCodes.SUCCESS;
     }
 
-    private static void stopServer(NodeServer server) {
+    private static void stopServer(NodeServer server, LogBuffer log) {
         try {
             server.stop();
+            log.drain();
         } catch (IOException | InterruptedException e) {
-            haltProcess(e);
+            haltProcess(e, log);
         }
     }
 
     /** Skips the shutdown hook: a node whose state is in doubt must send nothing more. */
-    private static void haltProcess(Throwable error) {
+    private static void haltProcess(Throwable error, LogBuffer log) {
         try {
             boolean causedByIo = Stream.iterate(error, Objects::nonNull, Throwable::getCause)
                     .anyMatch(IOException.class::isInstance);
@@ -53,6 +57,7 @@ public final class NodeCommand implements Callable<Integer> {
                     .atError()
                     .setCause(causedByIo ? null : error)
                     .log("the node stopped: {}", causedByIo ? error.getMessage() : error.toString());
+            log.drain();
         } finally {
             Runtime.getRuntime().halt(ExitCodes.FAILURE);
         }

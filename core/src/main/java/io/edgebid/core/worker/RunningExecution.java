@@ -45,7 +45,9 @@ final class RunningExecution {
 
     void advance(long nowNanos, long expiryNanos) {
         if (!isKilled()) {
-            runningTime.addTime(execution.getActivity(), Math.min(nowNanos - stepNanos, MAX_STEP_DURATION));
+            if (execution.isWorking()) {
+                runningTime.addTime(Math.min(nowNanos - stepNanos, MAX_STEP_DURATION));
+            }
             stepNanos = nowNanos;
             execution.advance(nowNanos, expiryNanos);
         }

@@ -48,9 +48,9 @@ public interface TaskExecutor {
 
         Progress getProgress();
 
-        /** Returns what it has done since the previous {@link #advance}. */
-        default Activity getActivity() {
-            return Activity.WORKING;
+        /** Returns whether the time since the previous {@link #advance} is running time, as loading is not. */
+        default boolean isWorking() {
+            return true;
         }
 
         /** Asks for a last checkpoint and ends the execution, which may take time. */
@@ -60,15 +60,6 @@ public interface TaskExecutor {
         default void kill() {
             stop();
         }
-    }
-
-    /** Whether an execution's time counts as the task's running time. */
-    enum Activity {
-        WORKING,
-        /** It is loading, or cannot run. */
-        IDLE,
-        /** It may never report readiness, so its time counts, unless {@link #WORKING} follows and shows that it was loading. */
-        UNKNOWN
     }
 
     /**

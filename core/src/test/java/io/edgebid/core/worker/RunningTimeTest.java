@@ -6,23 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Checkpoint;
-import io.edgebid.core.worker.TaskExecutor.Activity;
 import org.junit.jupiter.api.Test;
 
 class RunningTimeTest {
     @Test
-    void laterStateIsNewerAlthoughLoadingTimeWasTakenBack() {
+    void laterStateIsNewerAlthoughNoRunningTimeHasPassed() {
         RunningTime time =
                 new RunningTime(Checkpoint.newBuilder().setElapsedMs(100).build());
-        time.addTime(Activity.UNKNOWN, fromMillis(5000));
-        Checkpoint loading = time.createCheckpoint(ByteString.copyFromUtf8("1"));
+        time.addTime(fromMillis(200));
+        Checkpoint periodic = time.createCheckpoint(ByteString.copyFromUtf8("1"));
 
-        time.addTime(Activity.WORKING, fromMillis(200));
-        time.addTime(Activity.IDLE, fromMillis(700));
+        Checkpoint last = time.createCheckpoint(ByteString.copyFromUtf8("2"));
 
-        assertThat(loading.getElapsedMs()).isEqualTo(5100);
+        assertThat(periodic.getElapsedMs()).isEqualTo(300);
         assertThat(time.getElapsedMs()).isEqualTo(300);
-        assertThat(Checkpoints.hasNewerState(time.createCheckpoint(ByteString.copyFromUtf8("2")), loading))
-                .isTrue();
+        assertThat(Checkpoints.hasNewerState(last, periodic)).isTrue();
     }
 }

@@ -27,6 +27,10 @@ public record Placeholders(String host, int port, List<Integer> slots, long fenc
         }
     }
 
+    public Placeholders withHost(String newHost) {
+        return new Placeholders(newHost, port, slots, fencingToken);
+    }
+
     /** An IPv6 address gets brackets where it is part of a URL or is followed by a port. */
     public String expandText(String template) {
         String text = host.contains(":") ? HOST_IN_ADDRESS.matcher(template).replaceAll("[$0]") : template;

@@ -97,7 +97,8 @@ public record ProcessExecutorConfig(
     /**
      * {@code command}, {@code environment}, {@code endpoint} and the probe's URL may contain {@link Placeholders}.
      *
-     * @param startupTimeoutS how long a process may take to report that it is ready
+     * @param readiness by default the first of a report and a passing probe
+     * @param startupTimeoutS how long a process may take to become ready
      * @param heartbeatTimeoutS how long a working process may go without a report
      * @param secretDirectory holds a file for each secret that this model's tasks may refer to
      */
@@ -105,10 +106,13 @@ public record ProcessExecutorConfig(
             List<String> command,
             @Nullable Map<String, String> environment,
             @Nullable String endpoint,
+            @Nullable Readiness readiness,
             @Nullable Double startupTimeoutS,
             @Nullable Double heartbeatTimeoutS,
             @Nullable Probe probe,
             @Nullable String secretDirectory) {
+        public static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
+
         public Model {
             if (command.isEmpty() || command.stream().anyMatch(argument -> argument.contains("\0"))) {
                 throw new IllegalArgumentException(
@@ -120,12 +124,19 @@ public record ProcessExecutorConfig(
                 }
             });
             checkEndpointText("endpoint", endpoint);
+            if (readiness == Readiness.PROBE && probe == null) {
+                throw new IllegalArgumentException("readiness is probe, but the model has no probe");
+            }
             checkSeconds("startup_timeout_s", startupTimeoutS);
             checkSeconds("heartbeat_timeout_s", heartbeatTimeoutS);
         }
 
         public Map<String, String> getEnvironment() {
             return requireNonNullElse(environment, Map.of());
+        }
+
+        public boolean isReadyOn(Readiness event) {
+            return readiness == null ? event != Readiness.START : event == readiness;
         }
 
         private void checkPlaceholders(String field) {
@@ -142,11 +153,19 @@ public record ProcessExecutorConfig(
                             command,
                             environment,
                             endpoint,
+                            readiness,
                             startupTimeoutS,
                             heartbeatTimeoutS,
                             probe,
                             resolve.apply(secretDirectory));
         }
+    }
+
+    /** What makes a process ready. */
+    public enum Readiness {
+        REPORT,
+        PROBE,
+        START
     }
 
     /**

@@ -1,7 +1,6 @@
 package io.edgebid.node.executor;
 
 import io.edgebid.core.model.Timing;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /** Checks all of a node's task processes on one thread, which reads the host's tables once for all of them. */
 final class HealthMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
-    static final long CHECK_INTERVAL = Timing.fromMillis(1000);
+    private static final long CHECK_INTERVAL = Timing.fromMillis(1000);
 
     private final Set<ProcessHealth> processes = ConcurrentHashMap.newKeySet();
     private final OomKills oomKills = new OomKills(Path.of("/proc/vmstat"));
@@ -27,7 +26,7 @@ final class HealthMonitor implements AutoCloseable {
             while (!closed) {
                 try {
                     listeningPortsConsumer.accept(checkProcesses());
-                } catch (IOException | RuntimeException e) {
+                } catch (RuntimeException e) {
                     LOG.warn("cannot check the task processes", e);
                 }
                 LockSupport.parkNanos(CHECK_INTERVAL);
@@ -53,15 +52,15 @@ final class HealthMonitor implements AutoCloseable {
     }
 
     /** Returns the listening ports. */
-    private BitSet checkProcesses() throws IOException {
+    private BitSet checkProcesses() {
         oomKills.update(System.nanoTime());
         List<ProcessHealth> checked = List.copyOf(processes);
-        checked.forEach(health -> health.checkProcesses(System.nanoTime()));
+        checked.forEach(ProcessHealth::checkProcesses);
         BitSet listening = TcpPorts.readListening();
         BitSet connected = checked.stream().anyMatch(health -> health.hasStoppedListening(listening))
                 ? TcpPorts.readConnected()
                 : new BitSet();
-        checked.forEach(health -> health.checkPort(listening, connected, System.nanoTime()));
+        checked.forEach(health -> health.checkPort(listening, connected));
         return listening;
     }
 }

@@ -3,70 +3,93 @@ package io.edgebid.node.executor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.node.config.ProcessExecutorConfig.Probe;
+import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** Sends a model's probe to one process, until it fails too often or the thread is interrupted. */
-record ProbeLoop(Probe probe, String url, TaskOutput output, ProcessHealth health) implements Runnable {
+record ProbeLoop(Probe probe, URI url, ProcessHealth health, ActiveClock clock) implements Runnable {
+    /** Readiness is not delayed by a whole interval. */
+    private static final double MAX_LOADING_INTERVAL_S = 0.25;
+    /** As in Kubernetes, so that the URL of a stream can pass. */
+    private static final int MAX_BODY_BYTES = 10 << 10;
+
     @Override
     public void run() {
+        double intervalS = requireNonNullElse(probe.intervalS(), Probe.DEFAULT_INTERVAL_S);
         int maxFailureCount = requireNonNullElse(probe.failureCount(), Probe.DEFAULT_FAILURE_COUNT);
-        boolean hasSucceeded = false;
-        int failureCount = 0;
-        while (failureCount < maxFailureCount) {
-            try {
-                Thread.sleep(toMillis(requireNonNullElse(probe.intervalS(), Probe.DEFAULT_INTERVAL_S)));
-            } catch (InterruptedException _) {
-                return;
-            }
-            // A process that is still loading cannot answer.
-            boolean mustAnswer = hasSucceeded || output.isReady();
-            try {
-                sendProbe(URI.create(url), toMillis(requireNonNullElse(probe.timeoutS(), Probe.DEFAULT_TIMEOUT_S)));
-                hasSucceeded = true;
-                failureCount = 0;
-                health.setProbeReason("");
-            } catch (IOException | IllegalArgumentException e) {
-                if (mustAnswer) {
-                    health.setProbeReason("the probe failed: " + e.getMessage());
-                    if (++failureCount == maxFailureCount) {
-                        health.getFailure()
-                                .complete("the probe failed %d times in a row: %s"
-                                        .formatted(failureCount, e.getMessage()));
-                    }
+        try {
+            for (int failureCount = 0; failureCount < maxFailureCount; ) {
+                double delayS = health.hasBeenReady() ? intervalS : Math.min(intervalS, MAX_LOADING_INTERVAL_S);
+                Thread.sleep(Math.round(delayS * 1000));
+                boolean mustAnswer = health.hasBeenReady();
+                // A name server's trouble, or the time that it takes, is not the process's.
+                boolean resolved = !new InetSocketAddress(url.getHost(), 0).isUnresolved();
+                String error = resolved ? runProbe() : "cannot resolve " + url.getHost();
+                if (error.isEmpty()) {
+                    failureCount = 0;
+                    health.setProbeReason("");
+                    health.recordEvent(Readiness.PROBE);
+                } else if (resolved && mustAnswer && ++failureCount == maxFailureCount) {
+                    health.getFailure()
+                            .complete("the probe failed %d times in a row: %s".formatted(failureCount, error));
+                } else if (mustAnswer ? resolved : !health.hasBeenReady()) {
+                    health.setProbeReason("the probe failed: " + error);
                 }
             }
+        } catch (InterruptedException _) {
+            // The process is being stopped.
         }
     }
 
-    private static void sendProbe(URI target, int timeoutMs) throws IOException {
-        if (target.getScheme().equalsIgnoreCase("tcp")) {
-            try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-                socket.connect(new InetSocketAddress(target.getHost(), target.getPort()), timeoutMs);
+    /** Returns why the probe failed, or an empty text. */
+    private String runProbe() throws InterruptedException {
+        double timeoutS = requireNonNullElse(probe.timeoutS(), Probe.DEFAULT_TIMEOUT_S);
+        FutureTask<String> request = new FutureTask<>(this::sendProbe);
+        // An interrupt closes the socket of a virtual thread.
+        Thread thread = Thread.startVirtualThread(request);
+        try {
+            long deadlineNanos = clock.readNanos() + Math.round(timeoutS * 1e9);
+            while (!thread.join(Duration.ofNanos(deadlineNanos - clock.readNanos()))) {
+                if (clock.readNanos() >= deadlineNanos) {
+                    return "no complete response within timeout_s, " + timeoutS;
+                }
             }
-            return;
+            return request.state() == Future.State.SUCCESS
+                    ? request.resultNow()
+                    : String.valueOf(request.exceptionNow().getMessage());
+        } finally {
+            thread.interrupt();
         }
-        HttpURLConnection connection = (HttpURLConnection) target.toURL().openConnection(Proxy.NO_PROXY);
-        connection.setConnectTimeout(timeoutMs);
-        connection.setReadTimeout(timeoutMs);
+    }
+
+    private String sendProbe() throws IOException {
+        if (url.getScheme().equalsIgnoreCase("tcp")) {
+            try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+                socket.connect(new InetSocketAddress(url.getHost(), url.getPort()));
+                return "";
+            }
+        }
+        HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
         connection.setInstanceFollowRedirects(false);
         // An idle connection would occupy a server that has one thread.
         connection.setRequestProperty("Connection", "close");
         try {
             int status = connection.getResponseCode();
             if (status < HttpURLConnection.HTTP_OK || status >= HttpURLConnection.HTTP_BAD_REQUEST) {
-                throw new IOException("HTTP status " + status);
+                return "HTTP status " + status;
             }
+            connection.getInputStream().readNBytes(MAX_BODY_BYTES);
+            return "";
         } finally {
             connection.disconnect();
         }
-    }
-
-    private static int toMillis(double seconds) {
-        return (int) Math.round(seconds * 1000);
     }
 }

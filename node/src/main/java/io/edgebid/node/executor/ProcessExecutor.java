@@ -13,11 +13,9 @@ import io.edgebid.node.platform.EventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +33,9 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     private final ProcessExecutorConfig config;
     private final TaskFileSystem fileSystem;
-    private final String host;
+    private final TaskHost host;
     private final EventLoop loop;
     private final List<String> models;
-    private final Map<String, AtomicBoolean> reportsReadinessByModel = new HashMap<>();
     private final ProcessResources resources;
     private final Watchdog watchdog = new Watchdog();
     private final HealthMonitor monitor = new HealthMonitor();
@@ -63,12 +60,11 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         }
         this.config = config;
         this.fileSystem = new TaskFileSystem(config, configDirectory, privatePaths);
-        this.host = requireNonNullElse(config.host(), defaultHost).replaceFirst("^\\[(.*)]$", "$1");
+        this.host = new TaskHost(requireNonNullElse(config.host(), defaultHost));
         this.loop = loop;
         this.models = config.models().containsKey(ProcessExecutorConfig.ANY_MODEL)
                 ? List.of()
                 : List.copyOf(config.models().keySet());
-        config.models().keySet().forEach(name -> reportsReadinessByModel.put(name, new AtomicBoolean()));
         this.resources = new ProcessResources(
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
@@ -88,6 +84,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         }
         requirements.listDeviceWarnings().forEach(LOG::warn);
         monitor.start(ports -> {
+            var _ = host.refreshAddress();
             executeUnlessClosed(() -> resources.updateForeignPorts(ports));
             for (Path path : fileSystem.pollReplacedMountPoints()) {
                 LOG.warn(
@@ -112,8 +109,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                     watchdog,
                     monitor,
                     expiry -> expiry + clockOffsetNanos - WATCHDOG_MARGIN,
-                    // One of the models that match the wildcard says nothing about the others.
-                    reportsReadinessByModel.getOrDefault(name, new AtomicBoolean()));
+                    host);
             process.start(
                     expiryNanos,
                     result -> executeUnlessClosed(() -> {
@@ -184,7 +180,8 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         return new TaskLaunch(
                 assignment,
                 model,
-                new Placeholders(host, allocation.port(), allocation.slots(), assignment.getFencingToken()),
+                new Placeholders(
+                        host.getListenAddress(), allocation.port(), allocation.slots(), assignment.getFencingToken()),
                 new SecretReferences(secretDirectory == null ? null : fileSystem.resolvePath(secretDirectory)),
                 fileSystem,
                 config.getStopTimeoutMs());

@@ -44,8 +44,8 @@ record TaskLaunch(
         return fileSystem.startProcess(creatorPid, command, environment);
     }
 
-    String createEndpoint() {
-        return values.expandText(requireNonNullElse(model.endpoint(), "{host}:{port}"));
+    String createEndpoint(String hostName) {
+        return values.withHost(hostName).expandText(requireNonNullElse(model.endpoint(), "{host}:{port}"));
     }
 
     /** Returns the process's standard input. Blocks if that needs a secret. */

@@ -2,7 +2,6 @@ package io.edgebid.node.executor;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Timing;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,9 +22,8 @@ final class TaskOutput {
     private volatile String endpoint;
     private volatile String lastErrorLine = "";
     private volatile String lastOutputLine = "";
-    private volatile boolean ready;
+    private boolean hasReportedReady;
     private volatile boolean completed;
-    private volatile long reportNanos = Timing.NEVER;
     private long intervalStartNanos = System.nanoTime();
     private long intervalLineCount;
 
@@ -37,7 +35,12 @@ final class TaskOutput {
             return line;
         }
 
-        /** Called before {@link #isReady} turns true. */
+        default String toPublicEndpoint(String endpoint) {
+            return endpoint;
+        }
+
+        default void onReport() {}
+
         default void onReady() {}
 
         default void onCompleted() {}
@@ -70,17 +73,8 @@ final class TaskOutput {
         return line.substring(0, Math.min(line.length(), MAX_LOGGED_LINE_LENGTH));
     }
 
-    boolean isReady() {
-        return ready;
-    }
-
     boolean isCompleted() {
         return completed;
-    }
-
-    /** Returns the {@link System#nanoTime} of the latest report, or {@link Timing#NEVER}. */
-    long getReportNanos() {
-        return reportNanos;
     }
 
     /** Blocks until the end of {@code stream}. An unterminated last line may be torn, so it is never a report. */
@@ -123,7 +117,7 @@ final class TaskOutput {
             logLine(line);
             return;
         }
-        reportNanos = System.nanoTime();
+        listener.onReport();
         String[] parts = line.substring(REPORT_PREFIX.length()).split(" ", 2);
         String value = parts.length > 1 ? parts[1] : "";
         switch (parts[0].strip()) {
@@ -141,12 +135,12 @@ final class TaskOutput {
     private void handleReady(String reportedEndpoint) {
         if (!reportedEndpoint.isEmpty() && !reportedEndpoint.matches(ProcessExecutorConfig.ENDPOINT_PATTERN)) {
             logLine("report ignored: an endpoint must have at most 256 ASCII characters and no space");
-        } else if (!ready) {
+        } else if (!hasReportedReady) {
             if (!reportedEndpoint.isEmpty()) {
-                endpoint = reportedEndpoint;
+                endpoint = listener.toPublicEndpoint(reportedEndpoint);
             }
             listener.onReady();
-            ready = true;
+            hasReportedReady = true;
         }
     }
 

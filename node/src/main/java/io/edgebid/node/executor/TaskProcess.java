@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor;
-import io.edgebid.core.worker.TaskExecutor.Activity;
 import io.edgebid.core.worker.TaskExecutor.Progress;
+import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig.Probe;
+import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
 import java.io.IOException;
 import java.io.Writer;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     private final Watchdog watchdog;
     private final HealthMonitor monitor;
     private final LongUnaryOperator expiryToDeadline;
-    private final AtomicBoolean modelReportsReadiness;
+    private final TaskHost host;
     private final ActiveClock clock = new ActiveClock();
     private final TaskOutput output;
     private final ProcessHealth health;
@@ -45,20 +46,19 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     /** Accessed only on the event loop. */
     private @Nullable Progress result;
 
-    /** {@code modelReportsReadiness} is shared by the executions of one model, and set by the first that gets ready. */
     TaskProcess(
             TaskLaunch launch,
             Watchdog watchdog,
             HealthMonitor monitor,
             LongUnaryOperator expiryToDeadline,
-            AtomicBoolean modelReportsReadiness) {
+            TaskHost host) {
         this.launch = launch;
         this.watchdog = watchdog;
         this.monitor = monitor;
         this.expiryToDeadline = expiryToDeadline;
-        this.modelReportsReadiness = modelReportsReadiness;
-        this.output = new TaskOutput(launch.createEndpoint(), this);
-        this.health = new ProcessHealth(launch.model(), launch.values().port(), output);
+        this.host = host;
+        this.output = new TaskOutput(launch.createEndpoint(host.getName()), this);
+        this.health = new ProcessHealth(launch.model(), launch.values().port(), clock);
     }
 
     /** {@code onEnded} runs on another thread, once the process and its descendants are gone. */
@@ -86,6 +86,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
 
     @Override
     public synchronized void advance(long nowNanos, long expiryNanos) {
+        var _ = clock.readNanos();
         if (!deadlineRemoved) {
             watchdog.setDeadline(this, expiryToDeadline.applyAsLong(expiryNanos));
         }
@@ -96,10 +97,10 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
         if (result != null) {
             return result;
         }
-        boolean reportedReady = output.isReady();
-        String notReadyReason = reportedReady ? health.getNotReadyReason() : "";
+        boolean hasBeenReady = health.hasBeenReady();
+        String notReadyReason = hasBeenReady ? health.getNotReadyReason() : "";
         return new Progress(
-                reportedReady && notReadyReason.isEmpty()
+                hasBeenReady && notReadyReason.isEmpty()
                         ? ExecutionPhase.EXECUTION_PHASE_READY
                         : ExecutionPhase.EXECUTION_PHASE_STARTED,
                 launch.values().slots(),
@@ -111,17 +112,8 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     }
 
     @Override
-    public Activity getActivity() {
-        if (health.cannotWork()) {
-            return Activity.IDLE;
-        }
-        if (output.isReady()) {
-            return Activity.WORKING;
-        }
-        // A command may report readiness only for some parameters, and then a checkpoint is its sign of work.
-        boolean loading = launch.model().startupTimeoutS() != null
-                || (modelReportsReadiness.get() && output.getState().isEmpty());
-        return loading ? Activity.IDLE : Activity.UNKNOWN;
+    public boolean isWorking() {
+        return health.isWorking();
     }
 
     @Override
@@ -136,9 +128,18 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     }
 
     @Override
+    public void onReport() {
+        health.recordReport();
+    }
+
+    @Override
     public void onReady() {
-        modelReportsReadiness.set(true);
-        health.detectListener();
+        health.recordEvent(Readiness.REPORT);
+    }
+
+    @Override
+    public String toPublicEndpoint(String endpoint) {
+        return host.toPublicEndpoint(endpoint);
     }
 
     @Override
@@ -184,12 +185,14 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     /** Returns once the command has exited or must stop. */
     private void monitorCommand(CompletableFuture<ProcessHandle> exit, ProcessHandle init) {
         health.setInit(init);
+        health.recordEvent(Readiness.START);
         monitor.addProcess(health);
         Probe probe = launch.model().probe();
+        Placeholders values =
+                launch.values().withHost(TaskHost.toProbeAddress(launch.values().host()));
         Thread prober = probe == null
                 ? null
-                : Thread.startVirtualThread(
-                        new ProbeLoop(probe, launch.values().expandText(probe.url()), output, health));
+                : startThread(new ProbeLoop(probe, URI.create(values.expandText(probe.url())), health, clock));
         CompletableFuture.anyOf(exit, stopRequest, health.getFailure()).join();
         monitor.removeProcess(health);
         if (prober != null) {

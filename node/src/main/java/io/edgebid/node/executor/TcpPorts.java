@@ -6,7 +6,6 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -25,11 +24,11 @@ final class TcpPorts {
     private TcpPorts() {}
 
     /** Cheap even with many connections, since the kernel lists the listening sockets first. */
-    static BitSet readListening() throws IOException {
+    static BitSet readListening() {
         return readPorts(LISTEN);
     }
 
-    static BitSet readConnected() throws IOException {
+    static BitSet readConnected() {
         return readPorts(ESTABLISHED);
     }
 
@@ -37,7 +36,7 @@ final class TcpPorts {
      * Returns whether a process of the task whose first process is {@code init} listens on {@code port}. Until it does,
      * any other program may, such as a task of another node on this host.
      */
-    static boolean isListening(ProcessHandle init, int port) throws IOException {
+    static boolean isListening(ProcessHandle init, int port) {
         Set<Path> sockets = new HashSet<>();
         readSockets(LISTEN, (socketPort, fields) -> {
             if (socketPort == port) {
@@ -65,13 +64,13 @@ final class TcpPorts {
         }
     }
 
-    private static BitSet readPorts(int expectedState) throws IOException {
+    private static BitSet readPorts(int expectedState) {
         BitSet ports = new BitSet();
         readSockets(expectedState, (port, _) -> ports.set(port));
         return ports;
     }
 
-    private static void readSockets(int expectedState, BiConsumer<Integer, String[]> consumer) throws IOException {
+    private static void readSockets(int expectedState, BiConsumer<Integer, String[]> consumer) {
         for (String file : List.of("/proc/net/tcp", "/proc/net/tcp6")) {
             try (BufferedReader reader = Files.newBufferedReader(Path.of(file))) {
                 reader.readLine();
@@ -85,8 +84,8 @@ final class TcpPorts {
                         break;
                     }
                 }
-            } catch (NoSuchFileException _) {
-                // IPv6 is disabled.
+            } catch (IOException _) {
+                // IPv6 is disabled, or the node is out of file descriptors. The next check reads again.
             }
         }
     }

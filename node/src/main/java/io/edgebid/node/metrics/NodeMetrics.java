@@ -4,6 +4,7 @@ import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.http.ApiServer;
+import io.edgebid.node.platform.LogBuffer;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.transport.Transport;
 import io.netty.handler.codec.http.HttpMethod;
@@ -78,6 +79,10 @@ public final class NodeMetrics {
 
     /** The library's JVM metrics would load JMX. */
     private static void addProcessMetrics(MetricRegistry registry) {
+        registry.addCounter(
+                "dropped_log_lines_total",
+                "Lines dropped because standard error was not read.",
+                LogBuffer::getDroppedLineCount);
         Runtime runtime = Runtime.getRuntime();
         registry.addGauge("heap_used_bytes", "Java heap in use.", () -> runtime.totalMemory() - runtime.freeMemory());
         registry.addGauge("heap_max_bytes", "The limit of the Java heap.", runtime::maxMemory);

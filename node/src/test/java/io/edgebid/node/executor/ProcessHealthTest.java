@@ -5,7 +5,9 @@ import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_FAILED;
 import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_READY;
 import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
 import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class ProcessHealthTest {
@@ -42,6 +47,7 @@ class ProcessHealthTest {
 
     private final Map<String, Object> models = new HashMap<>();
     private ProcessWorker worker;
+    private HttpServer server;
 
     @BeforeAll
     static void checkPrerequisites() {
@@ -53,22 +59,21 @@ class ProcessHealthTest {
         if (worker != null) {
             worker.close();
         }
+        if (server != null) {
+            server.stop(0);
+        }
     }
 
     @Test
     void stoppedProcessIsNotReadyUntilItContinuesUnlessItIsAPausedHelper() throws Exception {
         addModel("process", READY + "(" + WAIT_FOR_FILE + "kill -CONT $$) & kill -STOP $$; sleep 600");
         addModel("wrapped", READY + "sh -c '(" + WAIT_FOR_FILE + "kill -CONT $$) & kill -STOP $$; sleep 600' | cat");
-        addModel(
-                "reporting-helper",
-                READY + "(while sleep 0.1; do echo edgebid:heartbeat; done) & sleep 3.5; kill -STOP $!; "
-                        + WAIT_FOR_FILE + "kill -CONT $!; wait");
         addModel("reporting", READY + STOPPED_CHILD + "while sleep 0.1; do echo edgebid:checkpoint 1; done");
         addModel("silent", READY + STOPPED_CHILD + "sleep 600");
         addModel("silent-parent", READY + STOPPED_CHILD + "exec sleep 600");
         startWorker();
         List<Task> healthyTasks = startTasks("reporting", "silent", "silent-parent");
-        List<Task> tasks = startTasks("process", "wrapped", "reporting-helper");
+        List<Task> tasks = startTasks("process", "wrapped");
 
         for (Task task : tasks) {
             ExecutionStatus status = task.waitUntilNotReady();
@@ -141,11 +146,17 @@ class ProcessHealthTest {
         addModel("hanging", READY + "sleep 600", settings);
         addModel("beating", READY + "while sleep 0.1; do echo edgebid:heartbeat; done", settings);
         addModel("loading", "sleep 600", settings);
+        addModel(
+                "stopped-helper",
+                READY + "(while sleep 0.1; do echo edgebid:heartbeat; done) & kill -STOP $!; sleep 600",
+                settings);
         startWorker();
+        Task stoppedHelper = worker.startTask("stopped-helper");
         Task beating = worker.startTask("beating");
         Task loading = worker.startTask("loading");
 
         assertThat(worker.startTask("hanging").waitUntilEnded().getFailure()).contains("heartbeat_timeout_s");
+        assertThat(stoppedHelper.waitUntilEnded().getFailure()).contains("heartbeat_timeout_s");
         beating.waitUntilReady();
         loading.waitForStatus(status -> status.getPhase() == EXECUTION_PHASE_STARTED);
     }
@@ -153,28 +164,18 @@ class ProcessHealthTest {
     @Test
     void failedProbeClearsReadyAndRepeatedOnesFailTheProcess() throws Exception {
         AtomicInteger statusCode = new AtomicInteger(200);
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/health", exchange -> {
-            exchange.sendResponseHeaders(statusCode.get(), -1);
-            exchange.close();
-        });
-        server.start();
-        try {
-            addProbedModel("http", "http://{host}:" + server.getAddress().getPort() + "/health");
-            addProbedModel("tcp", "tcp://{host}:{port}");
-            startWorker();
-            Task tcp = worker.startTask("tcp");
-            Task http = worker.startTask("http");
-            http.waitUntilReady();
+        addProbedModel("http", startServer(statusCode));
+        addProbedModel("tcp", "tcp://{host}:{port}");
+        startWorker();
+        Task tcp = worker.startTask("tcp");
+        Task http = worker.startTask("http");
+        http.waitUntilReady();
 
-            statusCode.set(503);
+        statusCode.set(503);
 
-            assertThat(http.waitUntilNotReady().getNotReadyReason()).contains("HTTP status 503");
-            assertThat(http.waitUntilEnded().getFailure()).contains("probe failed 2 times");
-            assertThat(tcp.waitUntilEnded().getFailure()).contains("Connection refused");
-        } finally {
-            server.stop(0);
-        }
+        assertThat(http.waitUntilNotReady().getNotReadyReason()).contains("HTTP status 503");
+        assertThat(http.waitUntilEnded().getFailure()).contains("probe failed 2 times");
+        assertThat(tcp.waitUntilEnded().getFailure()).contains("Connection refused");
     }
 
     @Test
@@ -185,23 +186,71 @@ class ProcessHealthTest {
         ExecutionStatus status = worker.startTask("model", "", 300).waitUntilEnded();
 
         assertThat(status.getPhase()).isEqualTo(EXECUTION_PHASE_FAILED);
-        assertThat(status.getFailure()).contains("startup_timeout_s");
+        assertThat(status.getFailure()).contains("startup_timeout_s", "readiness");
         assertThat(status.getCheckpoint().getElapsedMs()).isZero();
     }
 
     @Test
-    void loadingIsNotRunningTimeOnceAModelHasReportedReadiness() throws Exception {
-        addModel("loading", "sleep 1; " + READY + "sleep 1.4; echo edgebid:checkpoint worked; sleep 600");
-        addModel("silent", "sleep 600");
+    void runningTimeStartsAtReadiness() throws Exception {
+        addModel("loading", "sleep 1; " + READY + "sleep 0.1; echo edgebid:checkpoint worked; sleep 600");
+        addModel("checkpointing", "echo edgebid:checkpoint loading; sleep 600");
+        addModel("silent", "sleep 600", Map.of("readiness", "start"));
         startWorker();
-        Task silent = worker.startTask("silent", "", 2000);
+        Task checkpointing = worker.startTask("checkpointing", "", 500);
+        Task silent = worker.startTask("silent", "", 500);
 
-        assertThat(worker.startTask("loading", "", 2000).waitForOutput()).isEqualTo("worked");
+        assertThat(worker.startTask("loading", "", 500).waitForOutput()).isEqualTo("worked");
         assertThat(silent.waitUntilEnded().getPhase()).isEqualTo(EXECUTION_PHASE_COMPLETED);
+        assertThat(silent.listStatuses()).anyMatch(status -> status.getPhase() == EXECUTION_PHASE_READY);
+        assertThat(checkpointing.listStatuses()).allMatch(status -> status.getPhase() == EXECUTION_PHASE_STARTED);
+    }
 
-        Task brief = worker.startTask("loading", "", 300);
-        assertThat(brief.waitUntilEnded().getPhase()).isEqualTo(EXECUTION_PHASE_COMPLETED);
-        assertThat(brief.listStatuses()).anyMatch(status -> status.getPhase() == EXECUTION_PHASE_READY);
+    @Test
+    void firstPassingProbeMakesAProcessReadyUnlessItsModelSaysOtherwise() throws Exception {
+        AtomicInteger statusCode = new AtomicInteger(503);
+        Map<String, ?> probe = Map.of("url", startServer(statusCode), "interval_s", 0.1, "failure_count", 1);
+        addModel("default", "sleep 600", Map.of("probe", probe));
+        addModel("probe", READY + "sleep 600", Map.of("probe", probe, "readiness", "probe"));
+        addModel("report", WAIT_FOR_FILE + READY + "sleep 600", Map.of("probe", probe, "readiness", "report"));
+        startWorker();
+        List<Task> probed = startTasks("default", "probe");
+        Task reporting = worker.startTask("report");
+        Thread.sleep(700);
+        assertThat(probed).flatMap(Task::listStatuses).allMatch(status -> status.getPhase() == EXECUTION_PHASE_STARTED);
+
+        statusCode.set(200);
+
+        for (Task task : probed) {
+            task.waitUntilReady();
+        }
+        Thread.sleep(300);
+        assertThat(reporting.listStatuses()).allMatch(status -> status.getPhase() == EXECUTION_PHASE_STARTED);
+        createContinueFile();
+        reporting.waitUntilReady();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP/1.1 200 OK\r\nHeader: ", "HTTP/1.1 200 OK\r\nContent-Length: 1000\r\n\r\n"})
+    void timeoutBoundsAProbeWhoseResponseTrickles(String start) throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String url = "http://{host}:" + listener.getLocalPort() + "/";
+            Map<String, ?> probe = Map.of("url", url, "interval_s", 0.1, "timeout_s", 0.5, "failure_count", 1);
+            addModel("model", READY + "sleep 600", Map.of("probe", probe, "readiness", "report"));
+            startWorker();
+            Task task = worker.startTask("model");
+
+            try (Socket connection = listener.accept()) {
+                connection.getOutputStream().write(start.getBytes(UTF_8));
+                assertThatIOException().isThrownBy(() -> {
+                    for (int count = 0; count < 100; count++) {
+                        connection.getOutputStream().write('x');
+                        Thread.sleep(100);
+                    }
+                });
+            }
+
+            assertThat(task.waitUntilEnded().getFailure()).contains("timeout_s");
+        }
     }
 
     @Test
@@ -259,6 +308,17 @@ class ProcessHealthTest {
 
     private void addProbedModel(String name, String url) {
         addModel(name, READY + "sleep 600", Map.of("probe", Map.of("url", url, "interval_s", 1, "failure_count", 2)));
+    }
+
+    /** Returns the URL of a server that answers with {@code statusCode}. */
+    private String startServer(AtomicInteger statusCode) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/health", exchange -> {
+            exchange.sendResponseHeaders(statusCode.get(), -1);
+            exchange.close();
+        });
+        server.start();
+        return "http://{host}:" + server.getAddress().getPort() + "/health";
     }
 
     private void startWorker() throws IOException {

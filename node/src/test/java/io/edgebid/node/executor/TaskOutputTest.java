@@ -39,7 +39,7 @@ class TaskOutputTest {
         output.readLines(
                 ByteString.copyFromUtf8("edgebid:ready standard-error\n").newInput(), false);
         readReports("edgebid:ready two words\n");
-        assertThat(output.isReady()).isFalse();
+        assertThat(output.getEndpoint()).isEqualTo("host:7500");
 
         readReports("edgebid:ready rtsp://host/first\r\nedgebid:ready rtsp://host/second\n");
         assertThat(output.getEndpoint()).isEqualTo("rtsp://host/first");
@@ -47,10 +47,10 @@ class TaskOutputTest {
 
     @Test
     void boundsTheLogAndStillReadsReports() {
-        readReports(("x".repeat(20_000) + "\n").repeat(200) + "edgebid:ready\n");
+        readReports(("x".repeat(20_000) + "\n").repeat(200) + "edgebid:completed\n");
 
         assertThat(log).hasSize(101).allMatch(line -> line.length() <= 1000);
-        assertThat(output.isReady()).isTrue();
+        assertThat(output.isCompleted()).isTrue();
     }
 
     private void readReports(String text) {
