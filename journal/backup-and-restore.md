@@ -51,6 +51,28 @@ among 20 seeds with one part removed:
 
 On real processes, `SiteRestoreTest` saw 40001 fall to 10002 without the rewrite.
 
+## `chown` is no restore
+
+`chown -R`, the documented way to change a node's user, moves every change time. So do `chmod`, `touch` and a backup by hard links.
+All six such cases of `CopyDetectorTest` were taken for a copy.
+
+| Option | Verdict |
+|---|---|
+| Excuse a changed owner or mode | `touch`, and `chown` to the same owner, change neither |
+| The inode number | The stamp is replaced by a rename, so two numbers can alternate, and some file systems have no stable ones |
+| Renew the stamp every few seconds | Three syncs each time on an idle node |
+| **The creation time, compared with the recorded change time** | Reads the stamps of 0.2.0 too. Without creation times the old rule applies |
+
+The creation time alone misses one restore that the change time found: a backup of a running node, copied over its files after
+a crash. `cp` overwrites a file in place, but creates a symbolic link anew, so the stamp now has one beside it.
+
+## Leases that outlive a restore
+
+The rewrite frees other origins' reservations, and knows nothing of tasks that started after the backup. A standby that was not
+stopped runs both kinds for up to 3 s more. Keeping the reservations would cover only the first kind. The rewrite instead gives every node's
+worker lease to an unknown process, and a leader that finds such a lease ignores all requests and envelopes until it is over.
+Without that, `RestoreTest` got a report of free capacity while a standby that was cut off still had its lease.
+
 ## What remains
 
 - Without `site remove`, a task that moved away after the backup runs twice until its host's next lease request.

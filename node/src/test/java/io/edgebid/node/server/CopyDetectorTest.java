@@ -18,10 +18,11 @@ class CopyDetectorTest {
     private CopyDetector detector;
 
     @BeforeEach
-    void createOriginal() throws IOException {
+    void createOriginal() throws Exception {
         detector = new CopyDetector(Files.createDirectory(root.resolve("data")));
         assertThat(detector.isCopy()).isFalse();
-        detector.renewStamp();
+// The directory is then modified later than it was created, at any resolution of time stamps.
+Thread.sleep(20); detector.renewStamp();
     }
 
     @ParameterizedTest
@@ -42,6 +43,31 @@ class CopyDetectorTest {
 
         assertThat(detector.isCopy()).isTrue();
         detector.renewStamp();
+        assertThat(detector.isCopy()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cp -a backup/. data", "cp -r backup/. data", "tar -cC backup . | tar -xC data"})
+    void detectsABackupOfARunningNodeThatOverwritesItsFilesAfterACrash(String restoreCommand) throws Exception {
+        runShell("sleep 0.02; cp -a data backup; " + restoreCommand);
+
+        assertThat(detector.isCopy()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "chown -R $(id -u):$(id -g) data",
+                "chmod -R u+x data",
+                "find data -exec touch {} +",
+                "find data -exec touch -h -d 2001-01-01 {} +",
+                "cp -al data snapshot",
+                // As release 0.2.0 left it.
+                "rm -f data/stamp-link; chown -R $(id -u) data"
+            })
+    void recognizesTheOriginalAfterAChangeOfMetadata(String command) throws Exception {
+        runShell("sleep 0.02; " + command);
+
         assertThat(detector.isCopy()).isFalse();
     }
 
