@@ -1,9 +1,14 @@
 package io.edgebid.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The live holds of one site. */
-public record HoldListing(List<Hold> holds) {
+/**
+ * The live holds of one site.
+ *
+ * @param truncated true if only the oldest are listed, and otherwise null
+ */
+public record HoldListing(List<Hold> holds, @Nullable Boolean truncated) {
     /**
      * Capacity reserved for a bid.
      *

@@ -3,6 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.ledger.RestoredLedger;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
@@ -33,6 +34,9 @@ public final class SiteController {
     /** A new leader first lets its workers report, or it would take all of their machines for unavailable. */
     private static final long WORKER_REPORT_DELAY = Timing.fromMillis(20);
 
+    /** A restored ledger omits running executions. Until their workers' leases are over, the site ignores all input. */
+    private static final long RESTORE_DELAY = Timing.addDrift(Timing.WORKER_LEASE) + WORKER_REPORT_DELAY;
+
     /** More than one task needs in a transaction. */
     private static final int MAX_ATOMIC_MESSAGE_COUNT = 8;
 
@@ -42,6 +46,7 @@ public final class SiteController {
     private final SiteViews views;
     private final RequestHandler requestHandler;
     private final LeaderNotifier notifier;
+    private final boolean restored;
     private boolean started;
 
     /**
@@ -67,7 +72,8 @@ public final class SiteController {
         raiseFormat();
         notifier.tick(quorum.getVoters());
         components.origin.expireReadiness(leaderContactNanos);
-        runWhenWorkersKnown(this::start);
+        restored = RestoredLedger.hasUnknownWorkers(context.getLedger(), context.getSite());
+        context.schedule(restored ? RESTORE_DELAY : WORKER_REPORT_DELAY, this::start);
     }
 
     public void handleRequest(int node, ForwardedRequest forwarded, long nowNanos) {
@@ -265,7 +271,7 @@ public final class SiteController {
             handleStatus(host, status, stale);
             endTransaction();
         }
-        components.origin.auditHost(host, request.getStatusesList());
+        components.origin.auditHost(host, request);
     }
 
     private void runWhenWorkersKnown(Runnable input) {
@@ -273,7 +279,7 @@ public final class SiteController {
         if (started) {
             input.run();
             endTransaction();
-        } else {
+        } else if (!restored) {
             context.scheduleAt(context.getStartNanos() + WORKER_REPORT_DELAY, input);
         }
     }

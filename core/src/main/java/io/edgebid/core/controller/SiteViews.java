@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskCounts;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Replies;
@@ -27,6 +28,7 @@ import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskPage;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskView;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -64,8 +66,11 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         TaskPage.Builder page = TaskPage.newBuilder();
         Iterator<TaskRecord> tasks =
                 context.getLedger().getTasks().streamAfter(query.getAfterId()).iterator();
-        while (tasks.hasNext() && page.getTasksCount() < limit) {
-            page.addTasks(components.origin.describe(tasks.next()));
+        for (int sizeBytes = 0;
+                tasks.hasNext() && page.getTasksCount() < limit && sizeBytes < FrameLimits.MAX_LIST_BYTES; ) {
+            TaskView task = components.origin.describe(tasks.next());
+            sizeBytes += FrameLimits.computeElementBytes(task);
+            page.addTasks(task);
         }
         return ClientReply.newBuilder()
                 .setTasks(page.setTruncated(tasks.hasNext()))
@@ -110,18 +115,25 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
 
     ClientReply listHolds() {
         ReservationTable reservations = context.getLedger().getReservations();
-        HoldList.Builder holds = HoldList.newBuilder();
-        for (Reservation hold : reservations.listHolds()) {
-            holds.addHolds(HoldView.newBuilder()
-                    .setId(hold.getId())
-                    .setOrigin(hold.getOrigin())
-                    .setSpec(hold.getSpec())
-                    .setMachine(hold.getMachine())
-                    .setAwarded(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)
-                    .setExpiresInMs((long)
-                            Timing.toMillis(Math.max(0, reservations.getExpiryNanos(hold) - context.getNowNanos()))));
-        }
-        return ClientReply.newBuilder().setHolds(holds).build();
+        List<HoldView> holds = FrameLimits.takePrefix(
+                reservations.listHolds().stream().map(this::describeHold).iterator(), FrameLimits.MAX_LIST_BYTES);
+        return ClientReply.newBuilder()
+                .setHolds(HoldList.newBuilder()
+                        .addAllHolds(holds)
+                        .setTruncated(holds.size() < reservations.getHoldCount()))
+                .build();
+    }
+
+    private HoldView describeHold(Reservation hold) {
+        long remainingNanos = context.getLedger().getReservations().getExpiryNanos(hold) - context.getNowNanos();
+        return HoldView.newBuilder()
+                .setId(hold.getId())
+                .setOrigin(hold.getOrigin())
+                .setSpec(hold.getSpec().toBuilder().clearParameters().clearAllowedDistricts())
+                .setMachine(hold.getMachine())
+                .setAwarded(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)
+                .setExpiresInMs((long) Timing.toMillis(Math.max(0, remainingNanos)))
+                .build();
     }
 
     ClientReply listMachines() {

@@ -42,6 +42,12 @@ import java.util.stream.Stream;
 public final class ExecutionSupervisor {
     private static final long RESEND_INTERVAL = Timing.fromMillis(200);
 
+    /**
+     * Of each kind of work on many tasks. All of a large site's at once would block the leader for longer than its
+     * timeout, and then each successor too (journal/stalls.md).
+     */
+    static final int MAX_TASKS_PER_TICK = 1000;
+
     private final LeaderContext context;
     private final WorkerLeases workers;
     private final SiteLeaseHolder siteLeases;
@@ -84,7 +90,7 @@ public final class ExecutionSupervisor {
                 }
             }
         }
-        reservations.listHosted(context.getSiteId()).forEach(this::reportStatus);
+        reporter.queueReports(reservations.listHosted(context.getSiteId()));
     }
 
     public void handleWorkerReport(int node, WorkerReport report) {
@@ -150,8 +156,11 @@ public final class ExecutionSupervisor {
         workers.tick();
         recoverLapsedMachines();
         reporter.tick(executions.getStartedCount() + retryDueNanos.size());
+        int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
-            if (retryDueNanos.getOrDefault(holdId, Long.MAX_VALUE) <= context.getNowNanos()) {
+            if (retryCount < MAX_TASKS_PER_TICK
+                    && retryDueNanos.getOrDefault(holdId, Long.MAX_VALUE) <= context.getNowNanos()) {
+                retryCount++;
                 retryDueNanos.remove(holdId);
                 Reservation reservation = reservations.findByHoldId(holdId);
                 if (reservation != null) {
@@ -376,9 +385,13 @@ public final class ExecutionSupervisor {
         if (machines.isEmpty()) {
             return;
         }
+        int endedCount = 0;
         for (int machine : machines) {
             for (Reservation reservation : reservations.listHostedOnMachine(machine)) {
                 if (reservation.getExecutionId() != 0) {
+                    if (endedCount++ == MAX_TASKS_PER_TICK) {
+                        return;
+                    }
                     ExecutionProgress progress = executions.findProgress(reservation);
                     ExecutionStatus lastStatus =
                             progress == null ? ExecutionStatus.getDefaultInstance() : progress.status();

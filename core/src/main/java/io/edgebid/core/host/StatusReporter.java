@@ -11,6 +11,9 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ final class StatusReporter {
     private final RestartBackoff backoff;
     private final ReservationTable reservations;
     private final Set<Integer> absentMachines = new HashSet<>();
+    private final SequencedSet<Long> queuedHoldIds = new LinkedHashSet<>();
 
     StatusReporter(
             LeaderContext context,
@@ -50,6 +54,11 @@ final class StatusReporter {
         }
     }
 
+    /** Reports each task's status as of the next {@link #tick}, or of a later one if there are many. */
+    void queueReports(List<Reservation> hosted) {
+        hosted.forEach(reservation -> queuedHoldIds.add(reservation.getHoldId()));
+    }
+
     /** Returns whether the origin needs the status at once. Another origin learns of first readiness with a renewal. */
     boolean isUrgent(Reservation reservation, @Nullable ExecutionProgress previous, ExecutionStatus status) {
         if (previous == null) {
@@ -65,9 +74,15 @@ final class StatusReporter {
     void tick(int taskCount) {
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if (workers.isAbsent(machine) ? absentMachines.add(machine) : absentMachines.remove(machine)) {
-                reservations.listHostedOnMachine(machine).stream()
+                queueReports(reservations.listHostedOnMachine(machine).stream()
                         .filter(reservation -> reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED)
-                        .forEach(this::reportStatus);
+                        .toList());
+            }
+        }
+        for (int count = 0; count < ExecutionSupervisor.MAX_TASKS_PER_TICK && !queuedHoldIds.isEmpty(); count++) {
+            Reservation reservation = reservations.findByHoldId(queuedHoldIds.removeFirst());
+            if (reservation != null) {
+                reportStatus(reservation);
             }
         }
         siteLeases.tick(reservation -> describeForRenewal(reservation, taskCount));

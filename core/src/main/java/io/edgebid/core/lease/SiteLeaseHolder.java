@@ -2,6 +2,7 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseGrant;
@@ -12,7 +13,9 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -27,6 +30,9 @@ public final class SiteLeaseHolder {
     private static final class Renewal {
         final Map<String, Long> witnessStartNanos = new HashMap<>();
         long generationId;
+        /** Above 0 while the statuses take several requests. */
+        long listedAttemptId;
+
         long startNanos = Timing.NEVER;
         long requestNanos = Timing.NEVER;
         /** When this leader last changed the stored generation. */
@@ -112,9 +118,28 @@ public final class SiteLeaseHolder {
                         .forEach(witness ->
                                 context.send(witness, SiteMessage.newBuilder().setLeaseRequest(request)));
             }
-            reservations.listHosted(origin).forEach(reservation -> request.addStatuses(describe.apply(reservation)));
+            addStatuses(request, renewal, reservations.listHosted(origin), describe);
             context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request));
         }
+    }
+
+    /** Adds as many statuses as fit in a frame, continuing where the previous request ended. */
+    private static void addStatuses(
+            LeaseRequest.Builder request,
+            Renewal renewal,
+            List<Reservation> hosted,
+            Function<Reservation, PlacementStatus> describe) {
+        List<Reservation> unlisted = hosted.stream()
+                .filter(reservation -> reservation.getAttemptId() > renewal.listedAttemptId)
+                .sorted(Comparator.comparingLong(Reservation::getAttemptId))
+                .toList();
+        List<PlacementStatus> statuses =
+                FrameLimits.takePrefix(unlisted.stream().map(describe).iterator(), FrameLimits.MAX_LIST_BYTES);
+        request.addAllStatuses(statuses).setAfterAttemptId(renewal.listedAttemptId);
+        if (statuses.size() < unlisted.size()) {
+            request.setLastAttemptId(statuses.getLast().getAttempt().getId());
+        }
+        renewal.listedAttemptId = request.getLastAttemptId();
     }
 
     /** Durable, so that a later leader finds the witnesses without the origin, and never asks replaced ones. */

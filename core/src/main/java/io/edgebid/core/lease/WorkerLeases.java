@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
@@ -41,11 +42,15 @@ public final class WorkerLeases {
     /** How long a live worker may take to notice a new leader. */
     private static final long FIRST_REPORT_TIMEOUT = Timing.fromMillis(150);
 
+    /** A command's further starts are left out, as if they were lost. Sending them at once would flood the connection. */
+    private static final int MAX_START_BYTES = 2 << 20;
+
     private static final class Session {
         final int node;
         final List<Integer> machines = new ArrayList<>();
         final Set<LeaseId> siteLeases = new LinkedHashSet<>();
         WorkerCommand.@Nullable Builder command;
+        int startBytes;
         long incarnation;
         boolean registered;
         boolean shuttingDown;
@@ -298,8 +303,13 @@ public final class WorkerLeases {
                 && context.getAge(session.reportReceiptNanos) < Timing.WORKER_HEARTBEAT_INTERVAL + FIRST_REPORT_TIMEOUT;
     }
 
+    /** The caller repeats this until the worker reports the execution. */
     public void startExecution(Assignment assignment) {
         Session session = sessionsByMachine.get(assignment.getMachine());
+        session.startBytes += FrameLimits.computeElementBytes(assignment);
+        if (session.startBytes > MAX_START_BYTES) {
+            return;
+        }
         if (assignment.hasLease()) {
             session.siteLeases.add(assignment.getLease());
         }
@@ -344,6 +354,7 @@ public final class WorkerLeases {
                         session.node, toFrame(session.incarnation, command.setSequenceNumber(sequenceNumber)));
             }
             session.command = null;
+            session.startBytes = 0;
             session.siteLeases.clear();
         }
         sessionsWithCommand.clear();

@@ -184,6 +184,11 @@ public final class Ledger {
         return changeCount;
     }
 
+    /** Returns the serialized size of the reservations, and of the tasks that have not been packed. */
+    public long getLiveRowBytes() {
+        return tasks.getSizeBytes() + reservations.getSizeBytes();
+    }
+
     public Capacity getCapacity() {
         return capacity;
     }

@@ -25,7 +25,7 @@ public final class ReservationTable {
     /** Evicting a tombstone is safe: a revived hold has a new id, which no confirm quotes, and expires. */
     private static final int MAX_TOMBSTONE_COUNT = 8192;
 
-    /** A lease renewal lists all of them in one frame. */
+    /** Each lease renewal lists them. */
     static final int MAX_COUNT_PER_FOREIGN_ORIGIN = 4096;
 
     private record AttemptKey(String origin, long attemptId) {}
@@ -189,6 +189,10 @@ public final class ReservationTable {
         holdCreationNanos.remove(holdId);
         putTombstone(reservation.getOrigin(), reservation.getAttemptId());
         reportRelease(reservation);
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
     }
 
     void putTombstone(String origin, long attemptId) {

@@ -1,9 +1,11 @@
 package io.edgebid.core.ledger;
 
+import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.WorkerRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,17 +23,32 @@ public final class RestoredLedger {
      */
     private static final int MILLIS_PER_TICK = 10;
 
+    /** Stands for whichever process held a node's worker lease, and ran executions that the backup does not know. */
+    private static final long UNKNOWN_INCARNATION = 0;
+
     private RestoredLedger() {}
 
+    /** Returns whether {@code ledger} was restored, and no leader has waited for the earlier worker leases to end. */
+    public static boolean hasUnknownWorkers(Ledger ledger, Site site) {
+        return site.listNodes().stream()
+                .map(ledger::findWorker)
+                .anyMatch(worker -> worker != null && worker.getIncarnation() == UNKNOWN_INCARNATION);
+    }
+
     /** Only the wall clock is outside every backup, so it alone keeps the counters rising when one is restored twice. */
-    public static LedgerSnapshot createSnapshot(Ledger backup, String siteId, long unixMillis) {
+    public static LedgerSnapshot createSnapshot(Ledger backup, Site site, long unixMillis) {
         long tickCount = (unixMillis - CLOCK_ORIGIN_UNIX_MILLIS) / MILLIS_PER_TICK;
         List<LedgerRecord> records = new ArrayList<>();
         LedgerSnapshot counters = backup.exportSnapshot(record -> {
-            if (!record.hasPutReservation() || isRetained(record.getPutReservation(), siteId)) {
+            if (!record.hasPutReservation() || isRetained(record.getPutReservation(), site.id())) {
                 records.add(reviseRecord(record).build());
             }
         });
+        for (int node : site.listNodes()) {
+            records.add(LedgerRecord.newBuilder()
+                    .setPutWorker(WorkerRecord.newBuilder().setNode(node).setIncarnation(UNKNOWN_INCARNATION))
+                    .build());
+        }
         return counters.toBuilder()
                 .setTerm(Math.max(counters.getTerm(), tickCount))
                 .setMinimumEpoch(Math.max(counters.getMinimumEpoch(), tickCount))

@@ -221,6 +221,10 @@ public final class TaskTable {
     }
 
     /** Leaves out the released tasks. */
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
     void export(Consumer<LedgerRecord.Builder> recordConsumer) {
         byId.values()
                 .forEach(task -> recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(task)));

@@ -7,6 +7,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
@@ -17,7 +18,6 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -160,12 +160,15 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     /** Asks again about each task that the host should have listed and did not, as after it lost data. */
-    public void auditHost(String host, List<PlacementStatus> listed) {
+    public void auditHost(String host, LeaseRequest request) {
         Set<Long> listedAttemptIds = new HashSet<>();
-        listed.forEach(status -> listedAttemptIds.add(status.getAttempt().getId()));
+        request.getStatusesList()
+                .forEach(status -> listedAttemptIds.add(status.getAttempt().getId()));
         for (TaskRecord task : tasks.listPlacedAt(host)) {
-            if (hosts.isSettled(task)
-                    && !listedAttemptIds.contains(task.getPlacement().getAttemptId())) {
+            long attemptId = task.getPlacement().getAttemptId();
+            boolean inRange = attemptId > request.getAfterAttemptId()
+                    && (!request.hasLastAttemptId() || attemptId <= request.getLastAttemptId());
+            if (inRange && hosts.isSettled(task) && !listedAttemptIds.contains(attemptId)) {
                 hosts.sendConfirm(task);
             }
         }

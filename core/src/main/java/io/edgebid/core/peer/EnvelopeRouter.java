@@ -2,6 +2,7 @@ package io.edgebid.core.peer;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.SiteMessages;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderTime;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Wraps messages in envelopes and routes them to other sites' leaders. Each envelope doubles as a round trip sample. */
 public final class EnvelopeRouter {
-    /** Keeps an envelope far below the frame size limit. */
+    /** Bounds the work that one envelope causes. */
     private static final int MAX_MESSAGES_PER_ENVELOPE = 512;
     /** Clock drift over a longer delay would make the sample useless. */
     private static final long MAX_ECHO_DELAY = Timing.fromMillis(250);
@@ -91,7 +92,10 @@ public final class EnvelopeRouter {
                     .setNanos(context.getNowNanos()));
             for (int start = 0; start < siteMessages.size(); start += MAX_MESSAGES_PER_ENVELOPE) {
                 int end = Math.min(siteMessages.size(), start + MAX_MESSAGES_PER_ENVELOPE);
-                send(peers.getPeer(site), header.clone(), siteMessages.subList(start, end), sink);
+                for (List<SiteMessage> part :
+                        FrameLimits.splitList(siteMessages.subList(start, end), FrameLimits.MAX_LIST_BYTES)) {
+                    send(peers.getPeer(site), header.clone(), part, sink);
+                }
             }
         });
     }

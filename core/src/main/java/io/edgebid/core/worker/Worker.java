@@ -3,6 +3,7 @@ package io.edgebid.core.worker;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
@@ -109,12 +110,21 @@ public final class Worker {
     public void sendHeartbeat(long nowNanos) {
         heartbeatNanos = nowNanos;
         changes.clear();
-        WorkerReport.Builder report = createReport(nowNanos)
-                .setHeartbeat(true)
-                .setLeaseReleased(isReleased())
-                .addAllExecutions(stopped.values());
-        running.values().forEach(execution -> report.addExecutions(execution.describeProgress(nowNanos)));
-        reportSender.accept(report.build());
+        List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
+        running.values().forEach(execution -> statuses.add(execution.describeProgress(nowNanos)));
+        List<List<ExecutionStatus>> parts = FrameLimits.splitList(statuses, FrameLimits.MAX_LIST_BYTES);
+        // A release must not overtake a final checkpoint. The list shrinks to one part as the leader records them.
+        WorkerReport.Builder heartbeat =
+                createReport(nowNanos).setHeartbeat(true).setLeaseReleased(isReleased() && parts.size() <= 1);
+        if (parts.isEmpty()) {
+            reportSender.accept(heartbeat.build());
+        }
+        sendReports(heartbeat, parts);
+    }
+
+    private void sendReports(WorkerReport.Builder header, List<List<ExecutionStatus>> parts) {
+        parts.forEach(part ->
+                reportSender.accept(header.clone().addAllExecutions(part).build()));
     }
 
     public void handleCommand(WorkerCommand command, long nowNanos) {
@@ -306,7 +316,7 @@ public final class Worker {
         if (isReleased()) {
             sendHeartbeat(nowNanos);
         } else {
-            reportSender.accept(createReport(nowNanos).addAllExecutions(changes).build());
+            sendReports(createReport(nowNanos), FrameLimits.splitList(changes, FrameLimits.MAX_LIST_BYTES));
             changes.clear();
         }
     }

@@ -50,7 +50,7 @@ class RestoredLedgerTest {
 
     private static Ledger restoreAt(Instant time) {
         Ledger backup = Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {});
-        return Ledger.restore(SITE, RestoredLedger.createSnapshot(backup, SITE.id(), time.toEpochMilli()), 0, _ -> {});
+        return Ledger.restore(SITE, RestoredLedger.createSnapshot(backup, SITE, time.toEpochMilli()), 0, _ -> {});
     }
 
     private static LeaderContext startTerm(Ledger ledger) {

@@ -20,6 +20,8 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
             "-XX:+UseSerialGC",
             "-Xms20m",
             "-XX:NewSize=10m",
+            // Bounds what one young collection copies, and so its pause (journal/stalls.md).
+            "-XX:MaxNewSize=64m",
             // A survivor is copied once. With empty survivor spaces, the young generation also grows with the old one
             // at every collection, and not only at full ones (journal/single-origin.md).
             "-XX:MaxTenuringThreshold=0",

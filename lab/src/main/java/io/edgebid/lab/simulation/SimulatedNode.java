@@ -2,6 +2,7 @@ package io.edgebid.lab.simulation;
 
 import io.edgebid.api.NodeHealth;
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -230,6 +231,10 @@ public final class SimulatedNode {
             Transmission transmission = new Transmission(getId(), destination, frame);
             if (destination.equals(getId()) || !(transmission.isLocal() || frame.hasEnvelope())) {
                 throw new IllegalArgumentException(frame.getBodyCase() + " must not be sent to " + destination);
+            }
+            if (frame.getSerializedSize() > FrameLimits.MAX_FRAME_BYTES) {
+                throw new IllegalArgumentException(frame.getBodyCase() + " frame must be at most "
+                        + FrameLimits.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
             }
             notifyIfAlive(listener -> listener.onSend(transmission, false));
             loop.emit(() -> city.getNetwork().sendFrame(SimulatedNode.this, transmission));

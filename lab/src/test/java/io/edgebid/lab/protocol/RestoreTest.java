@@ -4,8 +4,10 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a site from a backup. Its ledger then diverges from the recorded one, so the checker does not apply. */
 class RestoreTest {
@@ -115,6 +118,43 @@ class RestoreTest {
 
         assertThat(city.getTask(RESTORED, "later").getFencingToken()).isEqualTo(expectedToken + 1);
         city.assertSafety();
+    }
+
+    /** A standby that is cut off runs its tasks to the end of its lease, also those that the backup does not know. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void freesNoCapacityUntilEveryWorkerLeaseIsOver(boolean backupHasTasks) throws IOException {
+        city = CityFixture.builder().addSite(RESTORED, 4, 2).addSites("b", "c").startCity();
+        List<SimulatedNode> voters = city.listNodes(RESTORED).subList(0, 3);
+        voters.forEach(SimulatedNode::backUpDisk);
+        for (String origin : List.of(RESTORED, "b")) {
+            SubmitTask.Builder submit = SubmitTask.newBuilder()
+                    .setSpec(createTask("from-" + origin))
+                    .setHost(RESTORED)
+                    .setMachine(3);
+            assertThat(city.awaitAnswer(city.startRequest(
+                                    origin, ClientRequest.newBuilder().setSubmit(submit)))
+                            .getStarted())
+                    .isTrue();
+        }
+        city.advanceMillis(1000);
+        if (backupHasTasks) {
+            voters.forEach(SimulatedNode::backUpDisk);
+        }
+
+        city.isolateNode(city.getNode(RESTORED, 3));
+        for (SimulatedNode voter : voters) {
+            voter.restoreBackup(START_TIME);
+        }
+        city.runUntil(() -> city.getSimulation().findLeader(RESTORED).isPresent(), 3000);
+        ClientReply early = city.awaitReply(
+                city.startRequest(RESTORED, ClientRequest.newBuilder().setGetSite(true)));
+        city.advanceMillis(15_000);
+
+        assertThat(early.hasSite()).as("a report of free capacity").isFalse();
+        assertThat(city.listRunningSites("from-b")).hasSize(1);
+        assertThat(city.listRunningSites("from-" + RESTORED)).hasSize(backupHasTasks ? 1 : 0);
+        List.of("from-b", "from-" + RESTORED).forEach(taskId -> assertTokensRise(taskId, true));
     }
 
     private void startCity(int seed) {

@@ -49,7 +49,8 @@ public final class SiteConversions {
 
     static HoldListing toHoldListing(HoldList holds) {
         return new HoldListing(
-                holds.getHoldsList().stream().map(SiteConversions::toHold).toList());
+                holds.getHoldsList().stream().map(SiteConversions::toHold).toList(),
+                holds.getTruncated() ? true : null);
     }
 
     static MachineListing toMachineListing(MachineList list) {

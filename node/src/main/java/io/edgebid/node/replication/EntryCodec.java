@@ -102,7 +102,7 @@ final class EntryCodec {
                 .setGroupMembersView(members)
                 .setSnapshotChunkIndex(chunkIndex)
                 .setSnapshotChunkCount(chunkCount)
-                .setOperation(bytes)
+                .setOperation(SnapshotPart.wrapBytes(bytes))
                 .build();
     }
 }

@@ -53,6 +53,16 @@ final class GuardedLoop implements EventLoop {
 
     @Override
     public <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
-        platform.loop().executeInBackground(work, result -> runGuarded(() -> onFinished.accept(result)));
+        Supplier<Runnable> guardedWork = () -> {
+            try {
+                T result = work.get();
+                return () -> onFinished.accept(result);
+            } catch (RuntimeException e) {
+                return () -> {
+                    throw e;
+                };
+            }
+        };
+        platform.loop().executeInBackground(guardedWork, this::runGuarded);
     }
 }

@@ -11,12 +11,11 @@ import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.storage.WriteAheadLog;
 import io.microraft.impl.log.RaftLog;
-import io.microraft.model.log.SnapshotChunk;
-import io.microraft.model.log.SnapshotEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,10 @@ final class LogStore {
     /** Null while the file holds the log of an earlier incarnation. */
     private @Nullable WriteAheadLog file;
 
+    private @Nullable LogRewrite rewrite;
+    /** The file has this snapshot, or an earlier one and the entries in between. */
     private long snapshotIndex;
+
     private long nextIndex;
     private long snapshotBytes;
     private long entryBytes;
@@ -68,7 +70,7 @@ final class LogStore {
                 }
             }
         } catch (IOException e) {
-            throw describeFailure("read", e);
+            throw describeFailure(disk, "read", e);
         }
         return new StoredLog(snapshotIndex, ByteString.copyFrom(chunks), entries);
     }
@@ -90,11 +92,14 @@ final class LogStore {
                 LogFileRecord record = encodeEntries(log, nextIndex);
                 long startNanos = loop.nanoTime();
                 file.appendRecord(record);
+                if (rewrite != null) {
+                    rewrite.addRecord(record);
+                }
                 slowSyncCount = loop.nanoTime() - startNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
                 trackRecord(record);
             }
         } catch (IOException e) {
-            throw describeFailure("write", e);
+            throw describeFailure(disk, "write", e);
         }
     }
 
@@ -103,18 +108,58 @@ final class LogStore {
         nextIndex = Math.min(nextIndex, index);
     }
 
-    private void replaceLog(GroupId group, RaftLog log) throws IOException {
-        SnapshotEntry snapshot = log.snapshotEntry();
-        List<LogFileRecord> records = new ArrayList<>();
-        records.add(LogFileRecord.newBuilder()
-                .setSnapshotPosition(LogOrder.createPosition(group, snapshot))
-                .setSnapshotMembership(EntryCodec.encodeMembership(snapshot.getGroupMembersView()))
-                .build());
-        for (Object chunk : (List<?>) snapshot.getOperation()) {
-            ByteString bytes = (ByteString) ((SnapshotChunk) chunk).getOperation();
-            records.add(LogFileRecord.newBuilder().setSnapshotChunk(bytes).build());
+    /**
+     * Starts to replace the file, after this node has taken a snapshot of a saved {@code log}. If an earlier one is still
+     * being written, the file keeps its entries until the next.
+     */
+    void compactLog(GroupId group, RaftLog log) {
+        WriteAheadLog current = file;
+        if (current == null) {
+            return;
         }
-        records.add(encodeEntries(log, snapshot.getIndex() + 1));
+        snapshotIndex = log.snapshotIndex();
+        while (memberships.size() > 1 && memberships.get(1).getLogIndex() <= snapshotIndex) {
+            memberships.removeFirst();
+        }
+        if (rewrite == null) {
+            long compactedBytes = entryBytes;
+            rewrite = new LogRewrite(disk, loop, (next, size) -> finishCompaction(current, next, size, compactedBytes));
+            rewrite.start(group, log.snapshotEntry(), encodeEntries(log, snapshotIndex + 1));
+        }
+    }
+
+    private void finishCompaction(
+            WriteAheadLog previous, WriteAheadLog next, long newSnapshotBytes, long compactedBytes) {
+        rewrite = null;
+        try {
+            // Otherwise the incarnation has ended meanwhile, or has installed the leader's snapshot.
+            if (previous.equals(file)) {
+                disk.renameFile(LogRewrite.FILE_NAME, LOG_FILE);
+                disk.syncDirectory();
+                file = next;
+                snapshotBytes = newSnapshotBytes;
+                entryBytes -= compactedBytes;
+                closeInBackground(previous);
+            } else {
+                disk.deleteFile(LogRewrite.FILE_NAME);
+                closeInBackground(next);
+            }
+        } catch (IOException e) {
+            throw describeFailure(disk, "write", e);
+        }
+    }
+
+    /** Closing a file that has no name frees its blocks, which takes time in proportion. */
+    private void closeInBackground(WriteAheadLog unlinked) {
+        loop.executeInBackground(() -> closeFile(unlinked), _ -> {});
+    }
+
+    /** For a snapshot that the file's entries do not lead to. This node acknowledges nothing until it is stored. */
+    private void replaceLog(GroupId group, RaftLog log) throws IOException {
+        List<LogFileRecord> records = Stream.concat(
+                        LogRewrite.streamSnapshotRecords(group, log.snapshotEntry()),
+                        Stream.of(encodeEntries(log, log.snapshotIndex() + 1)))
+                .toList();
         closeLog();
         file = WriteAheadLog.replaceFile(disk, LOG_FILE, records);
         records.forEach(this::trackRecord);
@@ -160,13 +205,18 @@ final class LogStore {
 
     /** Ends the current incarnation's log. It stays on disk until {@link #saveLog} gets one that is as new. */
     void closeLog() {
+        if (file != null) {
+            closeFile(file);
+            file = null;
+        }
+    }
+
+    private WriteAheadLog closeFile(WriteAheadLog log) {
         try {
-            if (file != null) {
-                file.close();
-                file = null;
-            }
+            log.close();
+            return log;
         } catch (IOException e) {
-            throw describeFailure("close", e);
+            throw describeFailure(disk, "close", e);
         }
     }
 
@@ -174,7 +224,7 @@ final class LogStore {
         try {
             return GroupFileRecord.parseFrom(ByteString.copyFrom(WriteAheadLog.readRecords(disk, GROUP_FILE)));
         } catch (IOException e) {
-            throw describeFailure("read", e);
+            throw describeFailure(disk, "read", e);
         }
     }
 
@@ -182,11 +232,11 @@ final class LogStore {
         try {
             WriteAheadLog.replaceFile(disk, GROUP_FILE, List.of(record)).close();
         } catch (IOException e) {
-            throw describeFailure("write", e);
+            throw describeFailure(disk, "write", e);
         }
     }
 
-    private UncheckedIOException describeFailure(String action, IOException cause) {
+    static UncheckedIOException describeFailure(Disk disk, String action, IOException cause) {
         return new UncheckedIOException(
                 "cannot %s the replicated log in %s: %s".formatted(action, disk, cause.getMessage()), cause);
     }
@@ -201,8 +251,8 @@ final class LogStore {
         return memberships.reversed().stream().limit(2).toList();
     }
 
-    boolean needsCompaction(long minBytes, long allowanceBytes) {
-        return file != null && entryBytes > Math.max(minBytes, snapshotBytes) + allowanceBytes;
+    boolean needsCompaction(long minBytes) {
+        return file != null && rewrite == null && entryBytes > Math.max(minBytes, snapshotBytes);
     }
 
     boolean isDiskSlow() {

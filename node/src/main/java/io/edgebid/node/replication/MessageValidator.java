@@ -21,7 +21,7 @@ final class MessageValidator {
     private static final int MAX_TERM = 1 << 30;
 
     /** The chunks of a snapshot must fit one array. */
-    private static final int MAX_CHUNK_COUNT = Integer.MAX_VALUE / ReplicaStateMachine.CHUNK_BYTES;
+    private static final int MAX_CHUNK_COUNT = Integer.MAX_VALUE / SnapshotPart.MAX_BYTES;
 
     private MessageValidator() {}
 

@@ -2,7 +2,6 @@ package io.edgebid.node.replication;
 
 import static io.edgebid.node.replication.EntryCodec.MODELS;
 
-import com.google.protobuf.ByteString;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.RaftPacket;
@@ -94,7 +93,8 @@ final class PacketCodec {
     private static RaftPacket.Builder encodeSnapshotRequest(InstallSnapshotRequest request, RaftPacket.Builder packet) {
         SnapshotChunk chunk = request.getSnapshotChunk();
         if (chunk != null) {
-            packet.setChunkIndex(chunk.getSnapshotChunkIndex()).setChunk((ByteString) chunk.getOperation());
+            packet.setChunkIndex(chunk.getSnapshotChunkIndex())
+                    .setChunk(((SnapshotPart) chunk.getOperation()).encodeBytes());
         }
         return packet.setType(RaftPacket.Type.SNAPSHOT_REQUEST)
                 .setLogTerm(request.getSnapshotTerm())

@@ -40,9 +40,6 @@ final class RaftMember {
     /** Limits the elections at a site whose disks are all slow. */
     private static final long MIN_TRANSFER_INTERVAL_NANOS = 30_000_000_000L;
 
-    /** With a fraction of a core a snapshot blocks the event loop for seconds, so the log may first grow by this. */
-    private static final long BUSY_ALLOWANCE_BYTES = 32 << 20;
-
     private final LocalNode local;
     private final GroupId group;
     private final RaftScheduler scheduler;
@@ -107,6 +104,7 @@ final class RaftMember {
     private void handleReport(RaftNodeReport report) {
         if (report.getReason() == RaftNodeReport.RaftNodeReportReason.TAKE_SNAPSHOT) {
             truncation.finishTruncation(getState().log());
+            runIfOpen(() -> local.getStore().compactLog(group, getState().log()));
         }
         if (report.getRole() != RaftRole.LEADER) {
             endLeadership();
@@ -249,8 +247,7 @@ final class RaftMember {
 
     /** Takes a snapshot before the entry count asks for one, if the entries are large. */
     void compactLog() {
-        long allowanceBytes = scheduler.isProcessorBusy() ? BUSY_ALLOWANCE_BYTES : 0;
-        if (local.getStore().needsCompaction(local.getSnapshotInterval().minBytes(), allowanceBytes)) {
+        if (local.getStore().needsCompaction(local.getSnapshotInterval().minBytes())) {
             var _ = node.takeSnapshot();
         }
     }

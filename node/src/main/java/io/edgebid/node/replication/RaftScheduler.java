@@ -113,10 +113,6 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         return TimeUnit.MILLISECONDS.toNanos(millis() - timestampMillis) / TIME_SCALE;
     }
 
-    boolean isProcessorBusy() {
-        return schedulingDelay.isBusy();
-    }
-
     boolean isHeartbeatRunning() {
         return heartbeatRunning;
     }

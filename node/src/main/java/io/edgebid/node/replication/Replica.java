@@ -1,6 +1,7 @@
 package io.edgebid.node.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -29,7 +30,8 @@ public interface Replica {
      */
     void applyNewTerm(long groupEpoch);
 
-    ByteString takeSnapshot();
+    /** Returns at least one part, without serializing the state. */
+    List<SnapshotPart> takeSnapshot();
 
     /** Replaces the whole state. An empty {@code snapshot} is the initial state. */
     void installSnapshot(ByteString snapshot);

@@ -24,8 +24,6 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     /** Every group's log starts with a snapshot at this index, in term 0. */
     static final long FIRST_INDEX = 1;
 
-    static final int CHUNK_BYTES = 512 * 1024;
-
     private final LocalNode local;
     private final RaftMember member;
     private final Replica replica;
@@ -52,7 +50,7 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
         if (groupCommitted && snapshot.getRecoveredEntriesCount() > 0) {
             replica.installSnapshot(snapshot.getState());
             applyRecoveredEntries(replica, snapshot.getRecoveredEntriesList());
-            snapshot.setState(replica.takeSnapshot()).clearRecoveredEntries();
+            snapshot.setState(SnapshotPart.joinParts(replica.takeSnapshot())).clearRecoveredEntries();
         }
         snapshot.addAllRecoveredEntries(log.entries());
         RaftGroupMembersView members = EntryCodec.decodeMembership(Membership.newBuilder()
@@ -92,9 +90,10 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     }
 
     /** Returns at least one chunk. */
-    private static List<ByteString> splitSnapshot(ByteString snapshot) {
-        return IntStream.iterate(0, offset -> offset <= snapshot.size(), offset -> offset + CHUNK_BYTES)
-                .mapToObj(offset -> snapshot.substring(offset, Math.min(snapshot.size(), offset + CHUNK_BYTES)))
+    static List<ByteString> splitSnapshot(ByteString snapshot) {
+        return IntStream.iterate(0, offset -> offset <= snapshot.size(), offset -> offset + SnapshotPart.MAX_BYTES)
+                .mapToObj(offset ->
+                        snapshot.substring(offset, Math.min(snapshot.size(), offset + SnapshotPart.MAX_BYTES)))
                 .toList();
     }
 
@@ -137,13 +136,13 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
-        member.runIfOpen(() -> splitSnapshot(replica.takeSnapshot()).forEach(chunkConsumer));
+        member.runIfOpen(() -> replica.takeSnapshot().forEach(chunkConsumer));
     }
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
-        ByteString bytes =
-                ByteString.copyFrom(chunks.stream().map(ByteString.class::cast).toList());
+        ByteString bytes = SnapshotPart.joinParts(
+                chunks.stream().map(SnapshotPart.class::cast).toList());
         member.runIfOpen(() -> restoreState(index, bytes));
     }
 

@@ -13,10 +13,12 @@ import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.replication.InapplicableDataException;
 import io.edgebid.node.replication.Replica;
+import io.edgebid.node.replication.SnapshotPart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -39,7 +41,6 @@ final class LedgerReplica implements Replica {
     private final Runnable onLost;
     private final Queue<DeferredEntry> deferredEntries = new ArrayDeque<>();
     private final IdentityHashMap<ByteString, LedgerBatch> ownBatchesByEntry = new IdentityHashMap<>();
-    private final SnapshotEncoder snapshotEncoder = new SnapshotEncoder();
     private int deferredBytes;
     private boolean leading;
     private Ledger ledger;
@@ -59,6 +60,11 @@ final class LedgerReplica implements Replica {
         applyDeferredEntries();
         throwIfFailed();
         return ledger;
+    }
+
+    /** Leaves out the entries that a follower has deferred. */
+    long getLiveRowBytes() {
+        return ledger.getLiveRowBytes();
     }
 
     private void throwIfFailed() {
@@ -135,8 +141,8 @@ final class LedgerReplica implements Replica {
     }
 
     @Override
-    public ByteString takeSnapshot() {
-        return snapshotEncoder.encodeSnapshot(getLedger());
+    public List<SnapshotPart> takeSnapshot() {
+        return SnapshotEncoder.captureSnapshot(getLedger());
     }
 
     @Override

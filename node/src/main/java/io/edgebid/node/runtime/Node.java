@@ -8,6 +8,7 @@ import io.edgebid.core.leader.SchedulingDelay;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
@@ -17,6 +18,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.RelayedEnvelope;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
@@ -34,7 +36,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
-public final class Node implements NodeService, FrameReceiver {
+public final class Node implements NodeService, PausableNode, FrameReceiver {
     /** How long a shutdown waits for a leader if the worker has no lease, and for open requests once it has released it. */
     private static final long SHUTDOWN_WAIT_TIMEOUT = Timing.fromMillis(2000);
 
@@ -45,6 +47,8 @@ public final class Node implements NodeService, FrameReceiver {
 
     /** A live leader sends notices more often. After this a lower term is accepted, so a wrong one does not last. */
     private static final long NOTICE_RETENTION = Timing.fromMillis(3000);
+
+    private static final long LOAD_RETENTION = Timing.fromMillis(1000);
 
     private final NodeSettings settings;
     private final Platform platform;
@@ -65,6 +69,7 @@ public final class Node implements NodeService, FrameReceiver {
     private long noticeNanos = Timing.NEVER;
     private long failedTermCount;
     private long shutdownDeadlineNanos;
+    private long loadNanos = Timing.NEVER;
     private boolean gatewayTickScheduled;
     private boolean joined;
     private boolean stopping;
@@ -155,10 +160,25 @@ public final class Node implements NodeService, FrameReceiver {
         return frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice();
     }
 
+    private static boolean startsPlacement(Frame frame) {
+        if (frame.hasRequest()) {
+            return RequestClasses.classifyRequest(frame.getRequest().getRequest())
+                    != RequestClass.REQUEST_CLASS_CONTROL;
+        }
+        for (SiteMessage message : frame.getEnvelope().getMessagesList()) {
+            if (message.hasAnnouncement()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void dispatchFrame(NodeId sender, Frame frame, long arrivalNanos) {
         long nowNanos = loop.nanoTime();
         if (isFromLeader(frame)) {
             gateway.recordLeaderContact(nowNanos);
+        } else if (startsPlacement(frame)) {
+            loadNanos = nowNanos;
         }
         switch (frame.getBodyCase()) {
             case ENVELOPE ->
@@ -225,8 +245,19 @@ public final class Node implements NodeService, FrameReceiver {
         return worker.listRunningAssignments();
     }
 
-    public boolean isProcessorBusy() {
-        return schedulingDelay.isBusy();
+    @Override
+    public boolean isBusy() {
+        return schedulingDelay.isBusy() || loop.nanoTime() - loadNanos < LOAD_RETENTION;
+    }
+
+    @Override
+    public long getLiveRowBytes() {
+        return replica.getLiveRowBytes();
+    }
+
+    @Override
+    public void transferLeadership(Runnable onFinished) {
+        log.transferLeadership(onFinished);
     }
 
     public long getLeaseExpiryCount() {

@@ -32,8 +32,8 @@ public final class SiteRestore {
             }
             LedgerBatch.parseFrom(entry.getData()).getRecordsList().forEach(record -> ledger.applyRecovered(record, 0));
         }
-        log.replaceState(RestoredLedger.createSnapshot(ledger, site.id(), wallClock.millis())
-                .toByteString());
+        log.replaceState(
+                RestoredLedger.createSnapshot(ledger, site, wallClock.millis()).toByteString());
         return true;
     }
 }

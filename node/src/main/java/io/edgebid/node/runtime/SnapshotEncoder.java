@@ -1,94 +1,45 @@
 package io.edgebid.node.runtime;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
 import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.edgebid.node.replication.SnapshotPart;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Serializes a ledger, reusing the previous snapshot's bytes for each block of unchanged rows. Serializing every row of
- * a full ledger would block the event loop for longer than the leader timeout (journal/audit.md).
- *
- * <p>Rows are immutable, so an unchanged row is the same object. Concatenated protobuf messages parse as one.
+ * Captures a ledger as references to its rows, which are immutable, and leaves their serialization to whoever reads a
+ * part. Each part is a {@link LedgerSnapshot}, since concatenated protobuf messages parse as one.
  */
 final class SnapshotEncoder {
-    private static final int MEAN_BLOCK_ROW_COUNT = 127;
+    private SnapshotEncoder() {}
 
-    @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
-    private record Block(Object[] rows, ByteString bytes) {}
-
-    private IdentityHashMap<Object, Block> blocksByLastRow = new IdentityHashMap<>();
-
-    ByteString encodeSnapshot(Ledger ledger) {
-        List<Block> blocks = new ArrayList<>();
-        List<LedgerRecord.Builder> records = new ArrayList<>();
-        LedgerSnapshot otherFields = ledger.exportSnapshot(record -> {
-            records.add(record);
-            // A boundary depends only on its row, so inserting or removing a row changes no other block.
-            if (System.identityHashCode(getRow(record)) % MEAN_BLOCK_ROW_COUNT == 0) {
-                blocks.add(findOrEncodeBlock(records));
-                records.clear();
-            }
-        });
-        blocksByLastRow = new IdentityHashMap<>(blocks.size());
-        blocks.forEach(block -> blocksByLastRow.put(block.rows()[block.rows().length - 1], block));
-        return ByteString.copyFrom(blocks.stream().map(Block::bytes).toList())
-                .concat(encodeRecords(records))
-                .concat(encodeOtherFields(otherFields));
-    }
-
-    /** Refers to the ledger's row blocks instead of copying them, since they can be most of a snapshot. */
-    private static ByteString encodeOtherFields(LedgerSnapshot snapshot) {
-        List<ByteString> pieces = new ArrayList<>();
-        pieces.add(snapshot.toBuilder().clearRowBlocks().build().toByteString());
-        for (ByteString rowBlock : snapshot.getRowBlocksList()) {
-            pieces.add(encodeRowBlockPrefix(rowBlock.size()));
-            pieces.add(rowBlock);
+    static List<SnapshotPart> captureSnapshot(Ledger ledger) {
+        List<LedgerRecord> records = new ArrayList<>();
+        LedgerSnapshot otherFields = ledger.exportSnapshot(record -> records.add(record.build()));
+        LedgerSnapshot counters =
+                otherFields.toBuilder().clearRowBlockHeaders().clearRowBlocks().build();
+        List<SnapshotPart> parts = new ArrayList<>(List.of(counters::toByteString));
+        for (List<LedgerRecord> group : FrameLimits.splitList(records, SnapshotPart.MAX_BYTES)) {
+            parts.add(() ->
+                    LedgerSnapshot.newBuilder().addAllRecords(group).build().toByteString());
         }
-        return ByteString.copyFrom(pieces);
-    }
-
-    private static ByteString encodeRowBlockPrefix(int length) {
-        byte[] prefix = new byte[CodedOutputStream.computeUInt32Size(LedgerSnapshot.ROW_BLOCKS_FIELD_NUMBER, length)];
-        try {
-            CodedOutputStream output = CodedOutputStream.newInstance(prefix);
-            output.writeTag(LedgerSnapshot.ROW_BLOCKS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(length);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        for (List<LedgerSnapshot> group : FrameLimits.splitList(listRowBlocks(otherFields), SnapshotPart.MAX_BYTES)) {
+            parts.add(() -> ByteString.copyFrom(
+                    group.stream().map(LedgerSnapshot::toByteString).toList()));
         }
-        return ByteString.copyFrom(prefix);
+        return parts;
     }
 
-    private Block findOrEncodeBlock(List<LedgerRecord.Builder> records) {
-        Object[] rows = records.stream().map(SnapshotEncoder::getRow).toArray();
-        Block previous = blocksByLastRow.get(rows[rows.length - 1]);
-        return previous != null && Arrays.equals(previous.rows(), rows)
-                ? previous
-                : new Block(rows, encodeRecords(records));
-    }
-
-    private static ByteString encodeRecords(List<LedgerRecord.Builder> records) {
-        LedgerSnapshot.Builder snapshot = LedgerSnapshot.newBuilder();
-        records.forEach(snapshot::addRecords);
-        return snapshot.build().toByteString();
-    }
-
-    /** A row of a small table always counts as changed. */
-    private static Object getRow(LedgerRecord.Builder record) {
-        return switch (record.getChangeCase()) {
-            case PUT_RESERVATION -> record.getPutReservation();
-            case PUT_TASK -> record.getPutTask();
-            case APPEND_EVENT -> record.getAppendEvent();
-            default -> record;
-        };
+    private static List<LedgerSnapshot> listRowBlocks(LedgerSnapshot snapshot) {
+        return IntStream.range(0, snapshot.getRowBlocksCount())
+                .mapToObj(index -> LedgerSnapshot.newBuilder()
+                        .addRowBlockHeaders(snapshot.getRowBlockHeaders(index))
+                        .addRowBlocks(snapshot.getRowBlocks(index))
+                        .build())
+                .toList();
     }
 }

@@ -2,57 +2,102 @@ package io.edgebid.node.server;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.node.platform.EventLoop;
-import java.util.function.BooleanSupplier;
+import io.edgebid.node.runtime.PausableNode;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * Keeps the heap in proportion to the live data. The serial collector grows its old generation up to the heap limit
  * before it collects it, so a leader would otherwise gain about 1 MiB a minute under load (journal/node-memory.md).
+ *
+ * <p>A collection that requests could wait for is postponed, and a leader then passes on its leadership first
+ * (journal/stalls.md).
  */
 final class HeapTrimmer {
     static final long CHECK_INTERVAL = Timing.fromMillis(10_000);
 
+    /** Voters grow alike, and two that pause together stop the site's commits. */
+    private static final long CHECK_JITTER = CHECK_INTERVAL / 2;
+
+    /** An idle leader that pauses this long between two heartbeats stays within the leader timeout. */
+    private static final long MAX_SHORT_PAUSE = Timing.fromMillis(150);
+
+    /** Clients and other sites use a former leader until they have heard of its successor. */
+    private static final long SUCCESSION_DELAY = Timing.fromMillis(1000);
+
     private static final double MAX_GROWTH_FACTOR = 1.1;
     private static final long BURST_ALLOWANCE_BYTES = 32L << 20;
+    private static final double POSTPONED_GROWTH_FACTOR = 3;
+    private static final long POSTPONED_ALLOWANCE_BYTES = 128L << 20;
 
-    /** With a fraction of a core, a full collection takes long enough for leases to lapse. */
-    private static final long BUSY_ALLOWANCE_BYTES = 128L << 20;
+    /** A row is in the heap as objects, in log entries, and in the last snapshot. */
+    private static final int HEAP_BYTES_PER_ROW_BYTE = 3;
 
     private final EventLoop loop;
+    private final RandomGenerator random;
     private final LongSupplier heapBytes;
+    private final long maxHeapBytes;
     private final Runnable fullCollection;
-    private final BooleanSupplier isProcessorBusy;
+    private final PausableNode node;
     private long trimmedBytes;
     private long previousBytes;
+    /** Of the last collection, per byte of the heap before it. */
+    private double pauseNanosPerByte;
 
-    HeapTrimmer(EventLoop loop, LongSupplier heapBytes, Runnable fullCollection, BooleanSupplier isProcessorBusy) {
+    HeapTrimmer(
+            EventLoop loop,
+            RandomGenerator random,
+            LongSupplier heapBytes,
+            long maxHeapBytes,
+            Runnable fullCollection,
+            PausableNode node) {
         this.loop = loop;
+        this.random = random;
         this.heapBytes = heapBytes;
+        this.maxHeapBytes = maxHeapBytes;
         this.fullCollection = fullCollection;
-        this.isProcessorBusy = isProcessorBusy;
+        this.node = node;
     }
 
     /** Starts with a collection, which frees what the warm-up left in the old generation. */
     void start() {
         trimHeap();
-        loop.schedule(CHECK_INTERVAL, this::checkGrowth);
+        scheduleCheck();
     }
 
     private void checkGrowth() {
         long currentBytes = heapBytes.getAsLong();
-        // A heap that is still growing shows a burst, which should not wait for a full collection. Under
-        // steady load it never stops growing, so that exception ends one interval after the allowance is used up.
-        long burstBytes = currentBytes == previousBytes ? 0 : BURST_ALLOWANCE_BYTES;
-        long allowanceBytes = isProcessorBusy.getAsBoolean() ? BUSY_ALLOWANCE_BYTES : burstBytes;
-        if (previousBytes > trimmedBytes * MAX_GROWTH_FACTOR + allowanceBytes) {
-            trimHeap();
+        if (node.isBusy() || currentBytes * pauseNanosPerByte > MAX_SHORT_PAUSE) {
+            long liveBytes = Math.max(trimmedBytes, node.getLiveRowBytes() * HEAP_BYTES_PER_ROW_BYTE);
+            // At the limit the JVM collects by itself, whatever the node's role.
+            double limitBytes = Math.min(
+                    liveBytes * POSTPONED_GROWTH_FACTOR + POSTPONED_ALLOWANCE_BYTES,
+                    (trimmedBytes + maxHeapBytes) / 2.0);
+            if (currentBytes > limitBytes) {
+                node.transferLeadership(() -> loop.schedule(SUCCESSION_DELAY, this::trimHeap));
+            }
+        } else {
+            // A heap that is still growing shows a burst. Under steady load it never stops growing, so that
+            // exception ends one interval after the allowance is used up.
+            long allowanceBytes = currentBytes == previousBytes ? 0 : BURST_ALLOWANCE_BYTES;
+            if (previousBytes > trimmedBytes * MAX_GROWTH_FACTOR + allowanceBytes) {
+                trimHeap();
+            }
         }
         previousBytes = heapBytes.getAsLong();
-        loop.schedule(CHECK_INTERVAL, this::checkGrowth);
+        scheduleCheck();
+    }
+
+    private void scheduleCheck() {
+        loop.schedule(CHECK_INTERVAL + random.nextLong(-CHECK_JITTER, CHECK_JITTER), this::checkGrowth);
     }
 
     private void trimHeap() {
+        long untrimmedBytes = heapBytes.getAsLong();
+        long startNanos = loop.nanoTime();
         fullCollection.run();
+        pauseNanosPerByte = (double) (loop.nanoTime() - startNanos) / untrimmedBytes;
         trimmedBytes = heapBytes.getAsLong();
+        previousBytes = trimmedBytes;
     }
 }

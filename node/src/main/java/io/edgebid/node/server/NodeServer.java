@@ -129,7 +129,9 @@ public final class NodeServer {
 
     public void start() {
         var _ = ProtocolWarmUp.exerciseProtocol(config.settings().policy());
-        new HeapTrimmer(loop, Runtime.getRuntime()::totalMemory, System::gc, node::isProcessorBusy).start();
+        Runtime runtime = Runtime.getRuntime();
+        new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
+                .start();
         Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
         apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();

@@ -8,6 +8,7 @@ import io.edgebid.node.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -25,6 +26,9 @@ public final class WriteAheadLog implements AutoCloseable {
     private static final int MIN_PREALLOCATION_BYTES = 8 * 1024;
     private static final int MAX_PREALLOCATION_BYTES = 1024 * 1024;
 
+    /** A sync of another file on the same disk can wait for all of these. */
+    private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
     private final Disk.File file;
     private long endOffset = FILE_HEADER_BYTES;
     private long fileSize;
@@ -37,17 +41,9 @@ public final class WriteAheadLog implements AutoCloseable {
     public static WriteAheadLog replaceFile(Disk disk, String name, List<? extends MessageLite> records)
             throws IOException {
         String temporaryName = name + ".tmp";
-        WriteAheadLog log = new WriteAheadLog(disk.openFile(temporaryName));
+        WriteAheadLog log = createFile(disk, temporaryName, records.size());
         try {
-            ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
-            header.putInt(MAGIC).putInt(VERSION).putInt(records.size());
-            header.putInt(computeChecksum(header, 0, header.position()));
-            log.file.truncate(0);
-            log.file.write(0, header.array());
-            for (MessageLite record : records) {
-                log.writeRecord(record, 0);
-            }
-            log.file.sync();
+            log.writeRecords(records.iterator());
             disk.renameFile(temporaryName, name);
             disk.syncDirectory();
             return log;
@@ -55,6 +51,38 @@ public final class WriteAheadLog implements AutoCloseable {
             log.close();
             throw e;
         }
+    }
+
+    /**
+     * Starts the file {@code temporaryName}. It may be renamed to a name that is read once {@link #writeRecords} has
+     * written at least {@code initialRecordCount} records, none of which a reader then takes for a torn write.
+     */
+    public static WriteAheadLog createFile(Disk disk, String temporaryName, int initialRecordCount) throws IOException {
+        WriteAheadLog log = new WriteAheadLog(disk.openFile(temporaryName));
+        try {
+            ByteBuffer header = ByteBuffer.allocate(FILE_HEADER_BYTES);
+            header.putInt(MAGIC).putInt(VERSION).putInt(initialRecordCount);
+            header.putInt(computeChecksum(header, 0, header.position()));
+            log.file.truncate(0);
+            log.file.write(0, header.array());
+            return log;
+        } catch (IOException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    /** Writes durably, but only to a temporary file: a crash may leave any of {@code records} torn. */
+    public void writeRecords(Iterator<? extends MessageLite> records) throws IOException {
+        long syncedOffset = endOffset;
+        while (records.hasNext()) {
+            if (endOffset - syncedOffset > MAX_UNSYNCED_BYTES) {
+                file.sync();
+                syncedOffset = endOffset;
+            }
+            writeRecord(records.next(), 0);
+        }
+        file.sync();
     }
 
     /** Appends durably, with one write and one sync. After an exception the log must not be used again. */
@@ -75,6 +103,10 @@ public final class WriteAheadLog implements AutoCloseable {
         file.write(endOffset, data);
         fileSize = Math.max(fileSize, endOffset + data.length);
         endOffset += RECORD_HEADER_BYTES + length;
+    }
+
+    public long getSizeBytes() {
+        return endOffset;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.edgebid.node.transport;
 
+import static io.edgebid.core.model.FrameLimits.MAX_FRAME_BYTES;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.proto.Frame;
 import io.netty.buffer.ByteBuf;
@@ -13,7 +15,7 @@ import java.util.List;
  * message with an empty body only tests the connection. One with an unknown body, from a later release, is skipped.
  */
 final class FrameCodec extends ByteToMessageDecoder {
-    static final int MAX_FRAME_BYTES = 4 << 20;
+
     static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
     private boolean failed;

@@ -2,6 +2,7 @@ package io.edgebid.node.transport;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
@@ -116,9 +117,9 @@ public final class Transport implements Network {
         if (peer == null) {
             // Another site can name a node that this site's copy of the directory lacks.
             logWarning("dropped a frame to " + destination + ", which is not a peer in the directory");
-        } else if (frame.getSerializedSize() > FrameCodec.MAX_FRAME_BYTES) {
+        } else if (frame.getSerializedSize() > FrameLimits.MAX_FRAME_BYTES) {
             logWarning("dropped a " + frame.getBodyCase() + " frame to " + destination + ": it must be at most "
-                    + FrameCodec.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
+                    + FrameLimits.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
         } else if (emulator == null) {
             queueFrame(peer, frame, 0);
         } else if (emulator.canSend(destination)) {

@@ -3,6 +3,7 @@ package io.edgebid.node.replication;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** A hash chain of entries that throws as soon as the log breaks its contract. */
@@ -129,17 +130,20 @@ final class CheckedReplica implements Replica {
     }
 
     @Override
-    public ByteString takeSnapshot() {
+    public List<SnapshotPart> takeSnapshot() {
         requireDefinedState();
         snapshotCount++;
         ByteBuffer snapshot =
                 ByteBuffer.allocate(site.snapshotPaddingBytes + 32).position(site.snapshotPaddingBytes);
-        return ByteString.copyFrom(snapshot.putLong(term)
+        ByteString bytes = ByteString.copyFrom(snapshot.putLong(term)
                 .putLong(groupEpoch)
                 .putLong(hash)
                 .putInt(entryCount)
                 .putInt(writtenFormatVersion)
                 .array());
+        return ReplicaStateMachine.splitSnapshot(bytes).stream()
+                .map(SnapshotPart::wrapBytes)
+                .toList();
     }
 
     @Override

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One process lifetime in a {@link SimulatedSite}. */
 final class SimulatedNode implements EventLoop {
@@ -23,6 +25,9 @@ final class SimulatedNode implements EventLoop {
     int crashCountdown;
 
     long syncNanos;
+    /** Background work starts and finishes up to this late. */
+    long maxBackgroundDelayNanos = 1;
+
     UncheckedIOException diskError;
 
     private final SimulatedSite site;
@@ -119,6 +124,18 @@ final class SimulatedNode implements EventLoop {
     @Override
     public void schedule(long delayNanos, Runnable task) {
         site.schedule(getBusyNanos() + delayNanos, () -> execute(task));
+    }
+
+    /** The syncs of {@code work} delay only {@code onFinished}. */
+    @Override
+    public <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
+        schedule(site.random.nextLong(maxBackgroundDelayNanos), () -> {
+            if (alive) {
+                T result = work.get();
+                schedule(site.random.nextLong(maxBackgroundDelayNanos), () -> onFinished.accept(result));
+                busyUntilNanos = site.nowNanos;
+            }
+        });
     }
 
     @Override

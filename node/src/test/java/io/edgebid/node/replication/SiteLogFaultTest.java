@@ -89,6 +89,7 @@ class SiteLogFaultTest {
         int maxGapMillis = 100 << random.nextInt(7);
         for (int step = 0; step < 25; step++) {
             SimulatedNode node = site.nodes.get(random.nextInt(site.nodes.size()));
+            node.maxBackgroundDelayNanos = MILLISECOND << random.nextInt(12);
             injectFault(random.nextInt(4) == 0 ? site.findLeader().orElse(node) : node, unreliableDiskIndex);
             site.runFor(random.nextInt(maxGapMillis));
         }

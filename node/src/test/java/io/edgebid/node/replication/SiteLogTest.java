@@ -170,19 +170,22 @@ class SiteLogTest {
     }
 
     @Test
-    void postponesSnapshotWhileTimersRunLate() throws IOException {
+    void commitsWhileALargeSnapshotIsWrittenAndRecoversFromIt() throws IOException {
+        site.snapshotPaddingBytes = 40 << 20;
         SimulatedNode leader = awaitIdleLeader();
-        for (int index = 0; index < 100; index++) {
-            site.schedule(index * 30L * SimulatedSite.MILLISECOND, () -> leader.pause(25 * SimulatedSite.MILLISECOND));
-        }
-        site.runFor(1000);
+        long expectedTerm = leader.replica.term;
+        // The snapshot needs ten syncs, and so twice the leader timeout.
+        leader.syncNanos = 60 * SimulatedSite.MILLISECOND;
 
-        site.commitEntries(20, SiteLog.MAX_ENTRY_BYTES - 16);
-        site.runFor(1000);
-        assertThat(leader.disk.openFile("log").readAll().length).isGreaterThan(5 << 20);
+        site.commitEntries(30, SiteLog.MAX_ENTRY_BYTES - 16);
+        site.runFor(2000);
 
-        site.runFor(4000);
-        assertThat(leader.disk.openFile("log").readAll().length).isLessThan(4 << 20);
+        assertThat(site.awaitLeader().replica.term).isEqualTo(expectedTerm);
+        assertThat(leader.disk.listFiles()).containsExactly("group", "log");
+        assertThat(leader.disk.openFile("log").readAll().length).isBetween(40 << 20, 45 << 20);
+        int expectedCount = leader.replica.entryCount;
+        List.copyOf(site.nodes).forEach(node -> site.restartNode(node.index));
+        assertThat(site.awaitLeader().replica.entryCount).isEqualTo(expectedCount);
     }
 
     @Test

@@ -2,8 +2,6 @@ package io.edgebid.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
@@ -12,9 +10,8 @@ import io.edgebid.core.proto.LedgerSnapshot;
 import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
-import java.io.ByteArrayOutputStream;
+import io.edgebid.node.replication.SnapshotPart;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -23,7 +20,7 @@ class SnapshotEncoderTest {
     private static final Site SITE = new Site("a", "", 100, List.of(new Machine(0, 4, 1000)));
 
     private final Ledger ledger = Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {});
-    private final SnapshotEncoder encoder = new SnapshotEncoder();
+
     private final Random random = new Random(1);
 
     @Test
@@ -42,37 +39,32 @@ class SnapshotEncoderTest {
 
             LedgerSnapshot.Builder expected = LedgerSnapshot.newBuilder();
             expected.mergeFrom(ledger.exportSnapshot(expected::addRecords));
-            assertThat(LedgerSnapshot.parseFrom(encoder.encodeSnapshot(ledger))).isEqualTo(expected.build());
+            assertThat(LedgerSnapshot.parseFrom(SnapshotPart.joinParts(SnapshotEncoder.captureSnapshot(ledger))))
+                    .isEqualTo(expected.build());
         }
     }
 
     @Test
-    void unchangedRowsAreNotSerializedAgain() throws IOException {
-        addOutcomes(20_000);
-        List<byte[]> earlierArrays = listBackingArrays(encoder.encodeSnapshot(ledger));
-        applyRecord(LedgerRecord.newBuilder().setRemoveOldestOutcomeCount(1));
-        addOutcomes(1);
+    void partsAreBoundedAndIgnoreLaterChanges() throws IOException {
+        addOutcomes(100_000);
+        putLargeTasks("before");
+        LedgerSnapshot.Builder expected = LedgerSnapshot.newBuilder();
+        expected.mergeFrom(ledger.exportSnapshot(expected::addRecords));
 
-        ByteString snapshot = encoder.encodeSnapshot(ledger);
+        List<SnapshotPart> parts = SnapshotEncoder.captureSnapshot(ledger);
+        addOutcomes(5000);
+        putLargeTasks("after");
 
-        int reusedBytes = listBackingArrays(snapshot).stream()
-                .filter(earlierArrays::contains)
-                .mapToInt(array -> array.length)
-                .sum();
-        assertThat(reusedBytes).isGreaterThan(snapshot.size() / 2);
+        assertThat(parts).allMatch(part -> part.encodeBytes().size() <= SnapshotPart.MAX_BYTES);
+        assertThat(LedgerSnapshot.parseFrom(SnapshotPart.joinParts(parts))).isEqualTo(expected.build());
     }
 
-    /** The stream passes on every array that is larger than its own buffer. */
-    private static List<byte[]> listBackingArrays(ByteString bytes) throws IOException {
-        List<byte[]> arrays = new ArrayList<>();
-        ByteArrayOutputStream recorder = new ByteArrayOutputStream() {
-            @Override
-            public synchronized void write(byte[] array, int offset, int length) {
-                arrays.add(array);
-            }
-        };
-        CodedOutputStream.newInstance(recorder, 0).writeRawBytes(bytes);
-        return arrays;
+    private void putLargeTasks(String parameter) {
+        for (int index = 0; index < 2000; index++) {
+            TaskSpec.Builder spec = TaskSpec.newBuilder().setId("task-" + index).setParameters(parameter.repeat(170));
+            applyRecord(
+                    LedgerRecord.newBuilder().setPutTask(TaskRecord.newBuilder().setSpec(spec)));
+        }
     }
 
     private void addOutcomes(int count) {

@@ -21,8 +21,9 @@ class CopyDetectorTest {
     void createOriginal() throws Exception {
         detector = new CopyDetector(Files.createDirectory(root.resolve("data")));
         assertThat(detector.isCopy()).isFalse();
-// The directory is then modified later than it was created, at any resolution of time stamps.
-Thread.sleep(20); detector.renewStamp();
+        // The directory is then modified later than it was created, at any resolution of time stamps.
+        Thread.sleep(20);
+        detector.renewStamp();
     }
 
     @ParameterizedTest

@@ -3,49 +3,128 @@ package io.edgebid.node.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.node.platform.ManualEventLoop;
+import io.edgebid.node.runtime.PausableNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-class HeapTrimmerTest {
-    private static final long LIVE_BYTES = 100;
+class HeapTrimmerTest implements PausableNode {
+    private static final RandomGenerator NO_JITTER = new RandomGenerator() {
+        @Override
+        public long nextLong() {
+            return 0;
+        }
+
+        @Override
+        public long nextLong(long origin, long bound) {
+            return 0;
+        }
+    };
 
     private final ManualEventLoop loop = new ManualEventLoop();
-    private long heapBytes = 300;
+    private final List<String> actions = new ArrayList<>();
+    private long liveMib = 20;
+    private long heapMib = 40;
+    private long rowMib;
+    private boolean busy;
 
-    private long checkHeap(long newHeapBytes) {
-        heapBytes = newHeapBytes;
+    @Override
+    public long getLiveRowBytes() {
+        return rowMib << 20;
+    }
+
+    @Override
+    public boolean isBusy() {
+        return busy;
+    }
+
+    @Override
+    public void transferLeadership(Runnable onFinished) {
+        actions.add("transfer");
+        onFinished.run();
+    }
+
+    /** A collection takes 1 ms for each MiB of the heap. */
+    private void startTrimmer() {
+        Runnable fullCollection = () -> {
+            actions.add("collect");
+            loop.advanceMillis(heapMib);
+            heapMib = liveMib;
+        };
+        new HeapTrimmer(loop, NO_JITTER, () -> heapMib << 20, 2048L << 20, fullCollection, this).start();
+        assertThat(heapMib).isEqualTo(liveMib);
+        actions.clear();
+        // Each check is then in the middle of a call of checkHeap.
+        loop.advanceMillis(HeapTrimmer.CHECK_INTERVAL / 2_000_000);
+    }
+
+    private long checkHeap(long newHeapMib) {
+        heapMib = newHeapMib;
         loop.advanceMillis(HeapTrimmer.CHECK_INTERVAL / 1_000_000);
-        return heapBytes;
+        return heapMib;
     }
 
     @Test
-    void allowsMoreGrowthWhileTheProcessorIsBusy() {
-        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES, () -> true).start();
+    void postponesWhileTheNodeIsBusyAndThenTransfersLeadershipFirst() {
+        busy = true;
+        startTrimmer();
 
-        assertThat(checkHeap(100 << 20)).isEqualTo(100 << 20);
-        assertThat(checkHeap(100 << 20)).isEqualTo(100 << 20);
-        assertThat(checkHeap(150 << 20)).isEqualTo(150 << 20);
-        assertThat(checkHeap(150 << 20)).isEqualTo(LIVE_BYTES);
+        assertThat(checkHeap(100)).isEqualTo(100);
+        assertThat(checkHeap(100)).isEqualTo(100);
+        assertThat(checkHeap(200)).isEqualTo(liveMib);
+        assertThat(actions).containsExactly("transfer", "collect");
+    }
+
+    @Test
+    void neverPausesAnIdleLeaderWithALargeHeap() {
+        liveMib = 200;
+        heapMib = 300;
+        startTrimmer();
+
+        assertThat(checkHeap(700)).isEqualTo(700);
+        assertThat(checkHeap(700)).isEqualTo(700);
+        assertThat(checkHeap(750)).isEqualTo(liveMib);
+        assertThat(actions).containsExactly("transfer", "collect");
+    }
+
+    @Test
+    void keepsLeadershipWhileNewTasksExplainTheGrowth() {
+        startTrimmer();
+        rowMib = 70;
+
+        assertThat(checkHeap(600)).isEqualTo(600);
+        assertThat(actions).isEmpty();
+    }
+
+    @Test
+    void collectsBeforeTheHeapReachesItsLimit() {
+        liveMib = 900;
+        heapMib = 900;
+        startTrimmer();
+
+        assertThat(checkHeap(1500)).isEqualTo(liveMib);
     }
 
     @Test
     void collectsAHeapThatNeverStopsGrowing() {
-        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES, () -> false).start();
+        startTrimmer();
 
-        assertThat(checkHeap(20 << 20)).isEqualTo(20 << 20);
-        assertThat(checkHeap(40 << 20)).isEqualTo(40 << 20);
-        assertThat(checkHeap(60 << 20)).isEqualTo(LIVE_BYTES);
-        assertThat(checkHeap(200 << 20)).isEqualTo(200 << 20);
+        assertThat(checkHeap(40)).isEqualTo(40);
+        assertThat(checkHeap(60)).isEqualTo(60);
+        assertThat(checkHeap(80)).isEqualTo(liveMib);
+        assertThat(checkHeap(140)).isEqualTo(140);
     }
 
     @Test
     void collectsModerateGrowthOnceItHasStopped() {
-        new HeapTrimmer(loop, () -> heapBytes, () -> heapBytes = LIVE_BYTES, () -> false).start();
+        startTrimmer();
 
-        assertThat(heapBytes).isEqualTo(LIVE_BYTES);
-        assertThat(checkHeap(105)).isEqualTo(105);
-        assertThat(checkHeap(105)).isEqualTo(105);
-        assertThat(checkHeap(150)).isEqualTo(150);
-        assertThat(checkHeap(200)).isEqualTo(200);
-        assertThat(checkHeap(200)).isEqualTo(LIVE_BYTES);
+        assertThat(checkHeap(21)).isEqualTo(21);
+        assertThat(checkHeap(21)).isEqualTo(21);
+        assertThat(checkHeap(30)).isEqualTo(30);
+        assertThat(checkHeap(40)).isEqualTo(40);
+        assertThat(checkHeap(40)).isEqualTo(liveMib);
+        assertThat(actions).containsExactly("collect");
     }
 }

@@ -3,6 +3,7 @@ package io.edgebid.node.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.proto.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -81,7 +82,7 @@ class FrameCodecFuzzTest {
         while (stream.remaining() >= FrameCodec.HEADER_BYTES) {
             int length = stream.getInt();
             long sentNanos = stream.getLong();
-            if (length < 0 || length > FrameCodec.MAX_FRAME_BYTES) {
+            if (length < 0 || length > FrameLimits.MAX_FRAME_BYTES) {
                 return new Result(frames, 1);
             }
             if (length > stream.remaining()) {

@@ -6,6 +6,7 @@ import static io.edgebid.node.transport.TestFrames.encodeMessage;
 import static io.edgebid.node.transport.TestNetwork.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
@@ -48,11 +49,11 @@ class TransportTest {
     @Test
     void deliversFramesInOrderUpToTheSizeLimit() throws Exception {
         TestNode a1 = network.startNode(A1);
-        Frame largest = createReplication(FrameCodec.MAX_FRAME_BYTES - 5);
-        assertThat(largest.getSerializedSize()).isEqualTo(FrameCodec.MAX_FRAME_BYTES);
+        Frame largest = createReplication(FrameLimits.MAX_FRAME_BYTES - 5);
+        assertThat(largest.getSerializedSize()).isEqualTo(FrameLimits.MAX_FRAME_BYTES);
         List<Frame> frames = List.of(createReplication(0), largest, createReplication(17_000), createEnvelope(1));
 
-        a0.sendFrame(A1, createReplication(FrameCodec.MAX_FRAME_BYTES - 4));
+        a0.sendFrame(A1, createReplication(FrameLimits.MAX_FRAME_BYTES - 4));
         a0.loop.execute(() -> frames.forEach(frame -> a0.transport.send(A1, frame)));
 
         for (Frame frame : frames) {

@@ -1,0 +1,59 @@
+# Stalls of a leader with many tasks
+
+## Problem
+
+One site of 3 processes got 19,000 tasks with ids and models of 256 bytes and 1 KiB of parameters, then 100 short tasks a second, and then all of
+its processes were killed and started again. On 7aebb24 the leader stalled for up to 738 ms, changed three times in 46 s, and 8 answers were `unknown`.
+It dropped worker commands of 9.7 MB. After the restart the site was not ready within a minute, when we stopped it.
+
+We had expected three causes: snapshots, forced collections and oversized frames. A sampler of long tasks showed two more.
+
+## Snapshots
+
+| Option | Verdict |
+|---|---|
+| Encode into memory on another thread | The 100 MB of bytes stay in the heap, and young collections copy them with every thread stopped |
+| Encode in slices on the loop | Needs a copy of the ledger anyway, and the write still blocks |
+| **Capture references to the immutable rows, and serialize a part only when it is written or sent** | No bytes are retained, so the cache of encoded blocks is gone too |
+
+The old file is appended to until the new one has the snapshot and the same appends, so a crash at any step leaves a complete log. Only the last
+megabyte, the rename and two syncs are on the loop. `SiteLogFaultTest` delays the background steps by up to 2 s, and crashes nodes between them.
+With the write on the loop, `SiteLogTest` loses its leader during a snapshot of 40 MiB. The rule that postponed snapshots on a busy processor is gone. Installing a snapshot still blocks: 0.6 s at a node that votes only afterwards.
+
+## Full collections
+
+A collection takes 35 to 55 ms on an idle node, and 190 to 290 ms with these tasks. `surge` on 7aebb24, 42 processes on 12 cores, one run each:
+
+| Collector | Processor time per node in the burst, ms | p99 wait, ms | Resident, MiB |
+|---|---|---|---|
+| Serial | 69 | 155 | 138 |
+| G1, with one thread of each kind | 90 | 227 | 151 |
+| Shenandoah | 106 | 291 | 146 |
+
+So the collector stays. Passing on the leadership before every collection would be simplest, but a takeover at this size blocks the successor for 130 ms and
+restarts the open negotiations, and the old thresholds asked for one every 20 to 30 s. For a small idle leader it would replace a harmless pause with
+an election. So a collection that is predicted to be short runs in place while nobody places tasks, and any other is rare and follows a transfer.
+Our first version transferred in the middle of the 19,000 submissions, for growth that was live data; the limit now counts the ledger's rows.
+The checks have jitter, since all three voters had paused in the same second.
+
+Young collections grew with the heap, to 136 ms. A young generation of at most 64 MiB bounds them.
+
+## Work on all tasks at once
+
+With the frames fixed, the restart still never ended in one of two runs. When the earlier workers' leases were over, one tick cleared all 19,000
+executions, which took 420 to 650 ms. The followers elected another leader before any of it committed, and that one waited 3 s and did the same: ten times in a row.
+A tick now clears, restarts and reports at most 1,000 tasks each.
+
+## Frames
+
+| List | Before | Now |
+|---|---|---|
+| Starts for a worker | Unbounded | 2 MiB. Splitting was not enough: the connection's queue has 8 MiB, and drops Raft's frames too. The existing retry sends the rest |
+| A worker's statuses | Unbounded | Several reports. The lease is released only by a heartbeat in one part, so no final checkpoint is overtaken |
+| A lease renewal | 4,096 statuses of any size | Successive renewals list ranges of attempts, and the origin audits only the range |
+| An envelope | 512 messages of any size | Also split by size |
+| A page of tasks; the holds | 2,000; 20,000 | End at 3 MiB, and say so |
+| A snapshot chunk | 512 KiB | The same, now of whole rows |
+
+The limit for a list is 3 MiB rather than less, since a connection to another site queues only 1 MiB behind its first frame: smaller parts would lose what one frame carried before.
+The simulated network now rejects an oversized frame, so every simulation checks the limit. Without the limits, `FrameSizeTest` fails on a command and a report of 5.6 MB.
