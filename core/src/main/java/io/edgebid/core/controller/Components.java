@@ -1,5 +1,8 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.checkpoint.BlobReplicator;
+import io.edgebid.core.checkpoint.CheckpointGate;
+import io.edgebid.core.checkpoint.LostBlobs;
 import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.host.ExecutionSupervisor;
@@ -10,6 +13,7 @@ import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.Witness;
 import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.model.Quorum;
 import io.edgebid.core.negotiation.Bidder;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.ClaimHandler;
@@ -60,6 +64,9 @@ final class Components {
     final Origin origin;
     final MoveCoordinator moves;
     final RequestTimer requestTimer;
+    final BlobReplicator blobs;
+    final CheckpointGate checkpoints;
+    final LostBlobs lostBlobs;
     final MovePlanner planner;
     final ReleaseRelay releaseRelay;
     final Evictions evictions;
@@ -73,6 +80,7 @@ final class Components {
             LeaderContext context,
             NegotiationPolicy policy,
             List<PeerSummary> inheritedPeers,
+            Quorum quorum,
             LongSupplier unixMillisClock) {
         EventWriter eventWriter = new EventWriter(context, unixMillisClock);
         SiteLeaseHolder holder = new SiteLeaseHolder(context);
@@ -93,13 +101,16 @@ final class Components {
         requests = new RequestTable(context);
         manager = new Manager(context, peers, prober, grantor, policy, requests.getAdmission()::isOverloaded);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
-        supervisor = new ExecutionSupervisor(context, workers, holder, selector, quarantines);
+        supervisor = new ExecutionSupervisor(context, peers, workers, holder, selector, quarantines);
         host = new Host(context, supervisor);
         EventRecorder events = new EventRecorder(context, eventWriter);
         eventQueries = new EventQueries(context, eventWriter, requests);
         origin = new Origin(context, peers, grantor, requests, events);
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
         requestTimer = new RequestTimer(context, peers, requests, moves, origin);
+        blobs = new BlobReplicator(context, quorum, workers);
+        checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, moves);
+        lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(context, peers, moves, claimSender);
         evictions = new Evictions(context, peers, planner, supervisor);

@@ -10,6 +10,7 @@ import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.BlobReport;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
@@ -65,7 +66,7 @@ public final class SiteController {
             LongSupplier unixMillisClock) {
         this.context = context;
         this.quorum = quorum;
-        this.components = new Components(context, policy, inherited.getPeersList(), unixMillisClock);
+        this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
@@ -91,8 +92,20 @@ public final class SiteController {
 
     public void handleWorkerReport(int node, WorkerReport report, long nowNanos) {
         advanceTime(nowNanos);
-        components.supervisor.handleWorkerReport(node, report);
+        components.checkpoints.handleWorkerReport(node, report);
         endTransaction();
+    }
+
+    public void handleBlobReport(int node, BlobReport report, long nowNanos) {
+        advanceTime(nowNanos);
+        runWhenWorkersKnown(() -> {
+            switch (report.getBodyCase()) {
+                case STORE_RESULT -> components.blobs.handleResult(node, report.getStoreResult());
+                case DELETION_REQUEST -> components.blobs.handleDeletionRequest(node, report.getDeletionRequest());
+                case LOST -> components.lostBlobs.handleReport(node, report.getLost());
+                case BODY_NOT_SET -> {}
+            }
+        });
     }
 
     /** Returns when {@link #advanceTime} next has work to do. */
@@ -121,6 +134,7 @@ public final class SiteController {
     /** Takes the decisions that gain from seeing a whole batch of inputs. Called after each batch. */
     public void endBatch(long nowNanos) {
         advanceTime(nowNanos);
+        components.blobs.startCopies();
         components.bidder.reviseBids();
         do {
             components.manager.advanceNegotiations(this::endTransaction);
@@ -145,7 +159,9 @@ public final class SiteController {
 
     /** Returns the frames for this site's nodes that wait for no commit. */
     public List<Output.NodeFrame> takeImmediateFrames() {
-        return components.workers.takeSuspensions();
+        List<Output.NodeFrame> frames = components.workers.takeSuspensions();
+        components.blobs.drainFrames(frames);
+        return frames;
     }
 
     /** Returns everything decided since the last call, or null if there is nothing. */
@@ -178,6 +194,7 @@ public final class SiteController {
         raiseFormat();
         components.supervisor.tick();
         endTransaction();
+        components.blobs.tick(this::endTransaction);
         components.grantor.tick(components.origin);
         endTransaction();
         components.planner.tick(this::endTransaction);
@@ -224,7 +241,7 @@ public final class SiteController {
             case DECLINE -> components.manager.handleDecline(site, message.getDecline());
             case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
             case PREPARE -> components.host.handlePrepare(site, message.getPrepare());
-            case CONFIRM -> components.host.handleConfirm(site, message.getConfirm());
+            case CONFIRM -> components.checkpoints.handleConfirm(site, message.getConfirm());
             case SUSPEND -> components.host.handleSuspend(site, message.getSuspend());
             case RELEASE -> {
                 Release release = message.getRelease();
@@ -258,7 +275,7 @@ public final class SiteController {
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE) {
             components.manager.handleHoldGone(site, status.getAttempt());
         }
-        components.moves.handleStatus(site, status, stale);
+        components.checkpoints.handleStatus(site, status, stale);
     }
 
     private void handleLeaseRequest(String host, LeaseRequest request, boolean stale) {

@@ -13,6 +13,8 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Departure;
@@ -24,6 +26,7 @@ import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.StopReason;
@@ -49,6 +52,7 @@ public final class ExecutionSupervisor {
     static final int MAX_TASKS_PER_TICK = 1000;
 
     private final LeaderContext context;
+    private final PeerTable peers;
     private final WorkerLeases workers;
     private final SiteLeaseHolder siteLeases;
     private final ReservationTable reservations;
@@ -63,18 +67,21 @@ public final class ExecutionSupervisor {
 
     public ExecutionSupervisor(
             LeaderContext context,
+            PeerTable peers,
             WorkerLeases workers,
             SiteLeaseHolder siteLeases,
             MachineSelector selector,
             Quarantines quarantines) {
         this.context = context;
+        this.peers = peers;
         this.workers = workers;
         this.siteLeases = siteLeases;
         this.reservations = context.getLedger().getReservations();
         this.relocations = new RelocationHolds(context);
         this.backoff = new RestartBackoff(context);
         this.executions = new ExecutionTable(context);
-        this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff);
+        this.reporter =
+                new StatusReporter(context, workers, siteLeases, executions, relocations, backoff, this::isConfined);
         this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
         this.health = new HealthMonitor(context, executions, quarantines);
     }
@@ -124,6 +131,29 @@ public final class ExecutionSupervisor {
                 }
                 context.endTransaction();
             }
+        }
+    }
+
+    /** Takes a status that has waited for its blob. Later statuses of a running execution have passed it meanwhile. */
+    public void handleStoredStatus(ExecutionStatus status, boolean running) {
+        Reservation reservation = reservations.findByExecutionId(status.getExecutionId());
+        if (reservation != null && !running) {
+            update(endExecution(reservation, status));
+        } else if (reservation != null
+                && Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())) {
+            context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()));
+        }
+    }
+
+    /** Forgets a state that no longer exists. The task is suspended, so that its origin resumes it from its own copy. */
+    public void dropCheckpoint(Reservation reservation, String error) {
+        Reservation.Builder changed = reservation.toBuilder().setCheckpointError(error);
+        changed.getCheckpointBuilder().clearBlob();
+        Reservation stored = context.writeReservation(changed);
+        if (stored.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
+            suspend(stored);
+        } else {
+            reportStatus(stored);
         }
     }
 
@@ -181,6 +211,7 @@ public final class ExecutionSupervisor {
             return true;
         }
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
+                || Checkpoints.isTooLarge(reservation.getCheckpointError())
                 || !(restarts.admitElsewhere(reservation) instanceof Admission.Admitted(int machine))) {
             return false;
         }
@@ -207,7 +238,9 @@ public final class ExecutionSupervisor {
     }
 
     void suspend(Reservation reservation) {
-        if (reservation.getExecutionId() == 0) {
+        if (isConfined(reservation)) {
+            reportStatus(reservation);
+        } else if (reservation.getExecutionId() == 0) {
             update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
         } else if (executions.startSuspension(reservation)) {
             instructWorker(reservation);
@@ -247,6 +280,18 @@ public final class ExecutionSupervisor {
 
     void reportStatus(Reservation reservation) {
         reporter.reportStatus(reservation);
+    }
+
+    /**
+     * Returns whether the task's origin is of release 0.2.0, which would place it elsewhere without its blob. Such a task
+     * is never reported suspended: it restarts here, and the origin refuses the move at its deadline.
+     */
+    private boolean isConfined(ReservationOrBuilder reservation) {
+        if (!reservation.getCheckpoint().hasBlob() || context.isLocal(reservation.getOrigin())) {
+            return false;
+        }
+        Peer origin = peers.getPeer(reservation.getOrigin());
+        return origin.getReceiptNanos() != Timing.NEVER && !origin.hasFormat(Checkpoints.BLOB_FORMAT_VERSION);
     }
 
     private void instructWorker(Reservation reservation) {
@@ -324,8 +369,7 @@ public final class ExecutionSupervisor {
     /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
     private Reservation.Builder endExecution(Reservation reservation, ExecutionStatus lastStatus) {
         Reservation.Builder ended = reservation.toBuilder().clearExecutionId();
-        // Merging keeps the stored executor state if the status has none.
-        ended.mergeCheckpoint(lastStatus.getCheckpoint());
+        ended.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), lastStatus.getCheckpoint()));
 
         if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_FAILED) {
             ended.setFailures(health.recordFailure(reservation, lastStatus));
@@ -342,7 +386,7 @@ public final class ExecutionSupervisor {
         if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
             if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
                 ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);
-            } else if (suspending) {
+            } else if (suspending && !isConfined(ended)) {
                 ended.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
             }
         }
@@ -376,8 +420,7 @@ public final class ExecutionSupervisor {
 
     /** An execution that has reported no checkpoint says nothing about an earlier one's. */
     private static boolean hasCheckpointResult(ExecutionStatus status) {
-        return !status.getCheckpointError().isEmpty()
-                || !status.getCheckpoint().getState().isEmpty();
+        return !status.getCheckpointError().isEmpty() || Checkpoints.hasState(status.getCheckpoint());
     }
 
     private void recoverLapsedMachines() {
@@ -393,9 +436,11 @@ public final class ExecutionSupervisor {
                         return;
                     }
                     ExecutionProgress progress = executions.findProgress(reservation);
-                    ExecutionStatus lastStatus =
-                            progress == null ? ExecutionStatus.getDefaultInstance() : progress.status();
-                    reportStatus(context.writeReservation(endExecution(reservation, lastStatus)));
+                    ExecutionStatus.Builder lastStatus =
+                            progress == null ? ExecutionStatus.newBuilder() : progress.status().toBuilder();
+                    // The reservation has that blob or a later one, which waited while this status passed.
+                    lastStatus.getCheckpointBuilder().clearBlob();
+                    reportStatus(context.writeReservation(endExecution(reservation, lastStatus.build())));
                     retryDueNanos.put(reservation.getHoldId(), context.getNowNanos());
                     context.endTransaction();
                 }

@@ -60,10 +60,7 @@ public final class Host {
             context.sendGone(origin, confirm.getAttempt());
             return;
         }
-        ReservationState state = reservation.getState();
-        boolean startable = state == ReservationState.RESERVATION_STATE_AWARDED
-                || state == ReservationState.RESERVATION_STATE_SUSPENDED;
-        if (startable && confirm.getEpoch() > reservation.getEpoch()) {
+        if (isStartedBy(reservation, confirm)) {
             Reservation.Builder confirmed = reservation.toBuilder();
             if (confirm.hasFailures()) {
                 confirmed.setFailures(confirm.getFailures());
@@ -78,6 +75,19 @@ public final class Host {
         } else {
             supervisor.reportStatus(reservation);
         }
+    }
+
+    /** Returns whether the confirm would start a task, and so store its checkpoint. */
+    public boolean isNewConfirm(String origin, Confirm confirm) {
+        Reservation reservation = reservations.findByAttempt(origin, confirm.getAttempt());
+        return reservation != null && isStartedBy(reservation, confirm);
+    }
+
+    private static boolean isStartedBy(Reservation reservation, Confirm confirm) {
+        ReservationState state = reservation.getState();
+        return (state == ReservationState.RESERVATION_STATE_AWARDED
+                        || state == ReservationState.RESERVATION_STATE_SUSPENDED)
+                && confirm.getEpoch() > reservation.getEpoch();
     }
 
     public void handleSuspend(String origin, Suspend suspend) {

@@ -41,7 +41,8 @@ final class PlacementStatuses {
                             ready ? PlacementPhase.PLACEMENT_PHASE_READY : PlacementPhase.PLACEMENT_PHASE_STARTED)
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setEndpoint(progress.getEndpoint())
-                    .setCheckpoint(progress.getCheckpoint().toBuilder().clearState());
+                    .setCheckpoint(
+                            progress.getCheckpoint().toBuilder().clearState().clearBlob());
         }
         PlacementPhase phase = switch (reservation.getState()) {
             case RESERVATION_STATE_CONFIRMED, RESERVATION_STATE_RELEASING -> PlacementPhase.PLACEMENT_PHASE_CONFIRMED;
@@ -56,7 +57,7 @@ final class PlacementStatuses {
         }
         status.setPhase(phase).setCheckpoint(reservation.getCheckpoint());
         if (phase == PlacementPhase.PLACEMENT_PHASE_CONFIRMED) {
-            status.getCheckpointBuilder().clearState();
+            status.getCheckpointBuilder().clearState().clearBlob();
         }
         return status;
     }

@@ -7,6 +7,7 @@ import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Announcement;
@@ -48,7 +49,9 @@ final class RestartPlanner {
 
     /** Gives the task an execution, on another machine if need be, or returns it if it cannot run here. It may also have to wait. */
     void assignExecution(Reservation.Builder reservation) {
-        boolean fits = workers.supportsTask(reservation.getMachine(), reservation.getSpec())
+        boolean fits = workers.supportsTask(
+                        reservation.getMachine(),
+                        Checkpoints.describeRequirements(reservation.getSpec(), reservation.getCheckpoint()))
                 && workers.hasRoomToStart(reservation);
         if (!fits || !workers.isAvailable(reservation.getMachine())) {
             fits |= changeMachine(reservation, admitElsewhere(reservation));
@@ -82,7 +85,8 @@ final class RestartPlanner {
     private Admission selectMachine(ReservationOrBuilder reservation, boolean lastResort) {
         return selector.selectMachine(
                 Announcement.newBuilder()
-                        .setSpec(RelocationHolds.toMachineDemand(reservation))
+                        .setSpec(Checkpoints.describeRequirements(
+                                RelocationHolds.toMachineDemand(reservation), reservation.getCheckpoint()))
                         .setRunning(true)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),

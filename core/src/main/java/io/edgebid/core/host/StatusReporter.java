@@ -5,6 +5,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells origins about their tasks, and why one produces no results. */
@@ -22,12 +24,16 @@ final class StatusReporter {
     /** With more running or waiting tasks, a renewal carries a random sample of their states and failures, which keeps it within a frame. */
     private static final int STATES_PER_RENEWAL = 256;
 
+    private static final String CONFINED_ERROR = "its checkpoint has more than " + Checkpoints.MAX_INLINE_BYTES
+            + " bytes, so it stays at its host until every voter of its origin has release 0.3.0";
+
     private final LeaderContext context;
     private final WorkerLeases workers;
     private final SiteLeaseHolder siteLeases;
     private final ExecutionTable executions;
     private final RelocationHolds relocations;
     private final RestartBackoff backoff;
+    private final Predicate<Reservation> isConfined;
     private final ReservationTable reservations;
     private final Set<Integer> absentMachines = new HashSet<>();
     private final SequencedSet<Long> queuedHoldIds = new LinkedHashSet<>();
@@ -38,7 +44,9 @@ final class StatusReporter {
             SiteLeaseHolder siteLeases,
             ExecutionTable executions,
             RelocationHolds relocations,
-            RestartBackoff backoff) {
+            RestartBackoff backoff,
+            Predicate<Reservation> isConfined) {
+        this.isConfined = isConfined;
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -91,8 +99,10 @@ final class StatusReporter {
     private PlacementStatus.Builder describe(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
         String obstacle = findObstacle(reservation, progress != null);
-        return PlacementStatuses.describe(reservation, progress == null ? null : progress.status(), obstacle)
+        PlacementStatus.Builder status = PlacementStatuses.describe(
+                        reservation, progress == null ? null : progress.status(), obstacle)
                 .setProgressUnknown(progress == null && obstacle.isEmpty() && executions.isInherited(reservation));
+        return isConfined.test(reservation) ? status.setCheckpointError(CONFINED_ERROR) : status;
     }
 
     /** Returns why the task produces no results whatever its execution last reported, or an empty string. */
@@ -123,6 +133,9 @@ final class StatusReporter {
     /** Adds a running task's stored state, from which its origin can continue if this whole site is lost. */
     private PlacementStatus describeForRenewal(Reservation reservation, int taskCount) {
         PlacementStatus.Builder status = describe(reservation);
+        if (reservation.getCheckpoint().hasBlob()) {
+            status.getCheckpointBuilder().setBlob(reservation.getCheckpoint().getBlob());
+        }
         ByteString state = reservation.getCheckpoint().getState();
         if (state.isEmpty() && !status.hasFailures()) {
             return status.build();

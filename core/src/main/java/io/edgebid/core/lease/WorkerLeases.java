@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
@@ -56,6 +57,7 @@ public final class WorkerLeases {
         boolean shuttingDown;
         boolean released;
         boolean runsProcesses;
+        int formatVersion;
         /** Empty if the node can run any model. */
         List<String> models = List.of();
 
@@ -117,6 +119,7 @@ public final class WorkerLeases {
             session.released = report.getLeaseReleased();
             session.models = report.getModelsList();
             session.runsProcesses = report.getRunsProcesses();
+            session.formatVersion = report.getFormatVersion();
             session.maxExecutionCount = toLimit(report.getMaxExecutionCount());
             session.maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
             session.reportReceiptNanos = context.getNowNanos();
@@ -196,7 +199,16 @@ public final class WorkerLeases {
     }
 
     public boolean supportsTask(int machine, TaskSpec spec) {
-        return supportsModel(machine, spec) && spec.getAcceleratorSlots() <= getMaxSlotsPerExecution(machine);
+        return supportsModel(machine, spec)
+                && spec.getAcceleratorSlots() <= getMaxSlotsPerExecution(machine)
+                && (!spec.getBlobsRequired() || supportsBlobs(sessionsByMachine.get(machine)));
+    }
+
+    /** Like its models, this is assumed of a worker until it has reported. */
+    private boolean supportsBlobs(Session session) {
+        return context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)
+                && (session.formatVersion >= Checkpoints.BLOB_FORMAT_VERSION
+                        || session.reportReceiptNanos == Timing.NEVER);
     }
 
     public int getMaxSlotsPerExecution(int machine) {
@@ -369,7 +381,8 @@ public final class WorkerLeases {
     private void addGrant(Session session, WorkerCommand.Builder command) {
         context.requireLeadership();
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
-        command.setLeaseStartNanos(session.reportSentNanos);
+        command.setLeaseStartNanos(session.reportSentNanos)
+                .setBlobsAccepted(context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION));
         for (LeaseId lease : session.siteLeases) {
             long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
             if (durationNanos > 0) {

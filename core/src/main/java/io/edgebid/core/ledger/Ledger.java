@@ -3,6 +3,7 @@ package io.edgebid.core.ledger;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseId;
@@ -16,6 +17,7 @@ import io.edgebid.core.proto.WorkerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ public final class Ledger {
     private final TaskTable tasks;
     private final OutcomeTable outcomes = new OutcomeTable();
     private final EventTable events;
+    private final BlobIndex blobs = new BlobIndex();
     private final Map<Integer, WorkerRecord> workers = new LinkedHashMap<>();
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
@@ -71,10 +74,10 @@ public final class Ledger {
     private Ledger(Site site, LedgerSnapshot counters, Consumer<CapacityChange> changeListener) {
         this.changeListener = changeListener;
         this.capacity = new Capacity(site);
-        this.tasks = new TaskTable(site.id(), counters.getEpochFloor());
+        this.tasks = new TaskTable(site.id(), counters.getEpochFloor(), blobs);
         tasks.raiseMinimumEpoch(counters.getMinimumEpoch());
         this.events = new EventTable(counters.getEventHorizon(), tasks::findById);
-        this.reservations = new ReservationTable(capacity, this::reportChange);
+        this.reservations = new ReservationTable(capacity, blobs, this::reportChange);
         setFormatVersion(counters.getFormatVersion());
         this.term = counters.getTerm();
         this.minimumTerm = counters.getMinimumTerm();
@@ -199,6 +202,11 @@ public final class Ledger {
 
     public TaskTable getTasks() {
         return tasks;
+    }
+
+    /** Returns a live view of the blobs that the tasks and reservations name. */
+    public Set<BlobReference> viewBlobs() {
+        return blobs.viewBlobs();
     }
 
     public EventTable getEvents() {

@@ -37,6 +37,7 @@ public final class ReservationTable {
     }
 
     private final Capacity capacity;
+    private final BlobIndex blobs;
     private final BiConsumer<CapacityChange.Kind, Reservation> changeListener;
     private final Map<Long, Reservation> byHoldId = new LinkedHashMap<>();
     private final Map<AttemptKey, Reservation> byAttempt = new HashMap<>();
@@ -50,8 +51,9 @@ public final class ReservationTable {
     private long sizeBytes;
     private int forwardingCount;
 
-    ReservationTable(Capacity capacity, BiConsumer<CapacityChange.Kind, Reservation> changeListener) {
+    ReservationTable(Capacity capacity, BlobIndex blobs, BiConsumer<CapacityChange.Kind, Reservation> changeListener) {
         this.capacity = capacity;
+        this.blobs = blobs;
         this.changeListener = changeListener;
     }
 
@@ -261,6 +263,7 @@ public final class ReservationTable {
     }
 
     private void account(Reservation reservation, int sign) {
+        blobs.account(reservation.getCheckpoint(), sign);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_FORWARDING) {
             forwardingCount += sign;
         } else {

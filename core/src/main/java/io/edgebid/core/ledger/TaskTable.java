@@ -28,6 +28,7 @@ public final class TaskTable {
     private static final long MAX_RELEASED_BYTES = 48L << 20;
 
     private final String siteId;
+    private final BlobIndex blobs;
 
     /** Not compressed, since a listing reads from every block. */
     private final RowQueue<TaskRecord> released = new RowQueue<>(TaskRecord.parser(), false);
@@ -51,7 +52,8 @@ public final class TaskTable {
     private long minimumEpoch;
     private long sizeBytes;
 
-    TaskTable(String siteId, long epochFloor) {
+    TaskTable(String siteId, long epochFloor, BlobIndex blobs) {
+        this.blobs = blobs;
         this.siteId = siteId;
         this.epochFloor = epochFloor;
     }
@@ -193,6 +195,7 @@ public final class TaskTable {
         }
         sizeBytes += task.getSerializedSize();
         counts.account(task, 1);
+        blobs.account(task.getCheckpoint(), 1);
         if (task.hasPlacement()
                 && (task.getEpoch() > task.getFirstEpoch()
                         || !task.getPlacement().getSite().equals(siteId))) {
@@ -246,6 +249,9 @@ public final class TaskTable {
         minLimitMsByHost.putAll(source.minLimitMsByHost);
         sizeBytes = source.sizeBytes;
         counts.copyFrom(source.counts);
+        if (!source.blobs.viewBlobs().isEmpty()) {
+            byId.values().forEach(task -> blobs.account(task.getCheckpoint(), 1));
+        }
     }
 
     private TaskRecord getById(String taskId) {
@@ -281,5 +287,6 @@ public final class TaskTable {
         moveNanos.remove(taskId);
         sizeBytes -= task.getSerializedSize();
         counts.account(task, -1);
+        blobs.account(task.getCheckpoint(), -1);
     }
 }

@@ -1,13 +1,24 @@
 package io.edgebid.core.model;
 
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.TaskSpec;
 
-/** The rule by which a host and an origin replace a stored checkpoint. */
+/** The limits of a checkpoint, and the rules by which a host and an origin replace a stored one. */
 public final class Checkpoints {
     /** The largest state that a message or a ledger row contains. A larger one is a blob. */
     public static final int MAX_INLINE_BYTES = 4096;
     /** The largest state of a task. */
     public static final int MAX_STATE_BYTES = 1 << 20;
+    /** The ledger format that added blobs. */
+    public static final int BLOB_FORMAT_VERSION = 3;
+
+    /**
+     * The checkpoint error of a task whose state is over {@link #MAX_STATE_BYTES}, which no planned move may stop. The
+     * text is part of the protocol: every release stores it and passes it on.
+     */
+    public static final String TOO_LARGE_ERROR =
+            "the latest checkpoint was dropped: it has more than 1048576 bytes, so the task is not moved";
 
     private Checkpoints() {}
 
@@ -16,10 +27,41 @@ public final class Checkpoints {
         return checkpoint.hasBlob();
     }
 
+    public static boolean isTooLarge(String checkpointError) {
+        return checkpointError.equals(TOO_LARGE_ERROR);
+    }
+
+    public static boolean hasState(Checkpoint checkpoint) {
+        return checkpoint.hasBlob() || !checkpoint.getState().isEmpty();
+    }
+
     /** Statuses can arrive out of order, and most have no state. */
     public static boolean hasNewerState(Checkpoint reported, Checkpoint stored) {
-        return !reported.getState().isEmpty()
+        return hasState(reported)
                 && reported.getElapsedMs() > stored.getElapsedMs()
-                && !reported.getState().equals(stored.getState());
+                && !(reported.getState().equals(stored.getState())
+                        && reported.getBlob().equals(stored.getBlob()));
+    }
+
+    /** Returns {@code reported}, with the stored state if it has none. */
+    public static Checkpoint merge(Checkpoint stored, Checkpoint reported) {
+        return hasState(reported)
+                ? reported
+                : stored.toBuilder().mergeFrom(reported).build();
+    }
+
+    public static PlacementStatus removeBlob(PlacementStatus status) {
+        return status.getCheckpoint().hasBlob()
+                ? status.toBuilder()
+                        .setCheckpoint(status.getCheckpoint().toBuilder().clearBlob())
+                        .build()
+                : status;
+    }
+
+    /** Returns what a machine must offer to continue the task from {@code checkpoint}. */
+    public static TaskSpec describeRequirements(TaskSpec spec, Checkpoint checkpoint) {
+        return spec.getBlobsRequired() == checkpoint.hasBlob()
+                ? spec
+                : spec.toBuilder().setBlobsRequired(checkpoint.hasBlob()).build();
     }
 }

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
@@ -50,7 +51,7 @@ public record Demand(
     public static Demand ofTask(TaskRecord task, MoveCause cause, String origin, long deadlineNanos) {
         boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
         return new Demand(
-                task.getSpec(),
+                Checkpoints.describeRequirements(task.getSpec(), task.getCheckpoint()),
                 task.hasPlacement() ? task.getPlacement().getSite() : null,
                 deadlineNanos,
                 cause,

@@ -9,6 +9,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.Placement;
@@ -99,6 +100,13 @@ final class HostInstructor {
     /** Frees the capacity of an attempt that cannot be running. */
     void sendRelease(String taskId, Placement placement) {
         context.send(placement.getSite(), Placements.createRelease(Placements.toAttempt(taskId, placement)));
+    }
+
+    /** A site of release 0.2.0 would ignore a blob. It can have won a task whose state became one only at its stop. */
+    boolean acceptsCheckpoint(String site, Checkpoint checkpoint) {
+        return !checkpoint.hasBlob()
+                || context.isLocal(site)
+                || peers.getPeer(site).hasFormat(Checkpoints.BLOB_FORMAT_VERSION);
     }
 
     /** Returns whether another site's reply is overdue. */

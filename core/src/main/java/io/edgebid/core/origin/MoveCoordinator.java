@@ -6,6 +6,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
@@ -116,7 +117,11 @@ public final class MoveCoordinator {
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_ENDED, List.of());
         } else if (isHostUnreachable(task)) {
             refuse(move, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE, List.of());
-        } else if (!isMovable(task)) {
+        } else if (Checkpoints.isTooLarge(task.getCheckpointError())
+                && task.hasPlacement()
+                && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
+            refuse(move, RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE, List.of());
+        } else if (!isIdle(task)) {
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
             start(move);
@@ -157,15 +162,24 @@ public final class MoveCoordinator {
         }
         TaskRecord task = getTask(move);
         if (!Placements.matches(task.getPlacement(), site, status.getAttempt())
-                || status.getEpoch() != task.getEpoch()
-                || !validate(move, task, winner)) {
+                || status.getEpoch() != task.getEpoch()) {
             return false;
         }
-        place(move, task.toBuilder().setCheckpoint(status.getCheckpoint()), winner);
+        TaskRecord.Builder suspended =
+                task.toBuilder().setCheckpoint(Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint()));
+        if (!validate(move, suspended.build(), winner)) {
+            return false;
+        }
+        place(move, suspended, winner);
         return true;
     }
 
     public boolean isMovable(TaskRecord task) {
+        return isIdle(task) && !Checkpoints.isTooLarge(task.getCheckpointError());
+    }
+
+    /** Returns whether neither another move nor a fault is in the way of a move. */
+    private boolean isIdle(TaskRecord task) {
         return origin.isSettled(task)
                 && !isMoving(task.getSpec().getId())
                 && !isOnSilentMachine(task)
@@ -394,6 +408,9 @@ public final class MoveCoordinator {
         }
         if (isOnSilentMachine(task)) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
+        }
+        if (!origin.acceptsCheckpoint(task, winner)) {
+            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
         }
         return origin.canForward(task, winner) ? null : RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
     }

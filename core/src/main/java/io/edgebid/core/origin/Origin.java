@@ -133,8 +133,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 if (current && leases.isRevoked(site)) {
                     takeBack(task, status);
                 } else if (current) {
-                    TaskRecord.Builder suspended =
-                            writer.answerPlaced(task.toBuilder(), Start.FAULT).setCheckpoint(status.getCheckpoint());
+                    TaskRecord.Builder suspended = writer.answerPlaced(task.toBuilder(), Start.FAULT)
+                            .setCheckpoint(Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint()));
                     if (!cutOver(suspended)) {
                         // No move is waiting for this suspension any more.
                         resume(suspended, task.getPlacement());
@@ -184,6 +184,13 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             hosts.instructHost(writer.saveTask(
                     releaseSource(ended).setState(state).clearCheckpoint().clearOwedMove()));
         }
+    }
+
+    /** Forgets a state that no longer exists. A host that still has one reports it again. */
+    public void dropCheckpoint(TaskRecord task, String error) {
+        writer.saveTask(task.toBuilder()
+                .setCheckpoint(task.getCheckpoint().toBuilder().clearBlob())
+                .setCheckpointError(error));
     }
 
     public TaskView describe(TaskRecord task) {
@@ -253,6 +260,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         return forwarding.isAvailable(Placements.replacePlacement(task.toBuilder(), Placement.getDefaultInstance()));
     }
 
+    /** See {@link HostInstructor#acceptsCheckpoint}. */
+    boolean acceptsCheckpoint(TaskRecord task, Placement winner) {
+        return hosts.acceptsCheckpoint(winner.getSite(), task.getCheckpoint());
+    }
+
     /** Commits the decision. The task runs nowhere: it is new, pending, or suspended at its placement. */
     void place(TaskRecord.Builder task, Placement winner) {
         if (!context.isLocal(winner.getSite())) {
@@ -297,7 +309,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     private void recordProgress(TaskRecord task, PlacementStatus status, boolean stale) {
         String host = task.getPlacement().getSite();
-        progressByTaskId.put(task.getSpec().getId(), status);
+        // A blob that the record does not name may be deleted.
+        progressByTaskId.put(task.getSpec().getId(), Checkpoints.removeBlob(status));
         Placement placement = ReportedStatus.mergeStart(task.getPlacement(), status);
         if (!stale && leases.isInContact(host)) {
             placement = ReportedStatus.mergeReadiness(placement, status);
@@ -380,14 +393,16 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (progress != null
                 && progress.getCheckpoint().getElapsedMs()
                         >= task.getCheckpoint().getElapsedMs()) {
-            task.mergeCheckpoint(progress.getCheckpoint());
+            task.setCheckpoint(Checkpoints.merge(task.getCheckpoint(), progress.getCheckpoint()));
         }
         if (cutOver(task.clearPlacement())) {
             return;
         }
         TaskWriter.markFault(task);
         Placement source = task.getSource();
-        if (task.hasSource() && !leases.isRevoked(source.getSite())) {
+        if (task.hasSource()
+                && !leases.isRevoked(source.getSite())
+                && hosts.acceptsCheckpoint(source.getSite(), task.getCheckpoint())) {
             resume(task.clearSource(), source);
             return;
         }

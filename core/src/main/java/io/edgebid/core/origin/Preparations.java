@@ -106,6 +106,10 @@ final class Preparations {
             dropWinner(task, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
             return null;
         }
+        if (!hosts.acceptsCheckpoint(preparation.getWinner().getSite(), task.getCheckpoint())) {
+            dropWinner(task, RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
+            return null;
+        }
         if (!forwarding.fits(Placements.replacePlacement(task.clone(), preparation.getWinner()))) {
             dropWinner(task, RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK);
             return null;

@@ -120,7 +120,7 @@ public final class Peer {
         return leader;
     }
 
-    List<Integer> getVoters() {
+    public List<Integer> getVoters() {
         return voters;
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.MoveCoordinator;
@@ -141,6 +142,9 @@ public final class MovePlanner {
     /** Returns why a policy may not move this origin's task now, or null if it may. */
     @Nullable
     RefusalReason findObstacle(TaskRecord task, MoveCause cause) {
+        if (Checkpoints.isTooLarge(task.getCheckpointError())) {
+            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
+        }
         if (!isMovable(task, cause)) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }

@@ -1,8 +1,10 @@
 package io.edgebid.core.worker;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
@@ -22,10 +24,12 @@ final class RunningExecution {
     @Nullable
     StopReason stopReason;
 
+    private final CheckpointWriter checkpoints;
     private final RunningTime runningTime;
     private long stepNanos;
     private long checkpointNanos;
     private long revision;
+    private boolean ended;
     /** The progress that {@link #revision} stands for. */
     private TaskExecutor.Progress revisedProgress;
 
@@ -33,18 +37,20 @@ final class RunningExecution {
             Assignment assignment,
             TaskExecutor.Execution execution,
             Worker.@Nullable SiteLease siteLease,
+            CheckpointWriter checkpoints,
             long nowNanos) {
+        this.checkpoints = checkpoints;
         this.assignment = assignment;
         this.execution = execution;
         this.siteLease = siteLease;
         this.runningTime = new RunningTime(assignment.getCheckpoint());
         this.stepNanos = nowNanos;
         this.checkpointNanos = nowNanos;
-        this.revisedProgress = execution.getProgress();
+        this.revisedProgress = checkpoints.limitState(execution.getProgress());
     }
 
     void advance(long nowNanos, long expiryNanos) {
-        if (!isKilled()) {
+        if (!isKilled() && !ended) {
             if (execution.isWorking()) {
                 runningTime.addTime(Math.min(nowNanos - stepNanos, MAX_STEP_DURATION));
             }
@@ -63,33 +69,62 @@ final class RunningExecution {
 
     /** Returns whether the next status would have a new revision. */
     boolean hasChanged() {
-        return isNewRevision(execution.getProgress());
+        return isNewRevision(getProgress());
     }
 
-    ExecutionStatus describeProgress(long nowNanos) {
-        TaskExecutor.Progress progress = execution.getProgress();
+    @Nullable
+    BlobReference getBlob() {
+        return checkpoints.getBlob();
+    }
+
+    /** Only a heartbeat takes the periodic checkpoint, since it replaces any status that has not been sent. */
+    ExecutionStatus describeForHeartbeat(long nowNanos) {
+        boolean checkpointDue = nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL;
+        if (checkpointDue) {
+            checkpointNanos = nowNanos;
+            checkpoints.offerState(getProgress().state(), nowNanos);
+        }
+        return describeProgress(checkpointDue);
+    }
+
+    ExecutionStatus describeProgress(boolean withState) {
+        TaskExecutor.Progress progress = getProgress();
         if (isNewRevision(progress)) {
             revisedProgress = progress;
             revision++;
         }
-        ByteString state = ByteString.EMPTY;
-        if (nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL) {
-            checkpointNanos = nowNanos;
-            state = progress.state();
-        }
         return createStatus(progress, revision)
                 .setPhase(progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
-                .setCheckpoint(runningTime.createCheckpoint(state))
+                .setCheckpoint(
+                        withState
+                                ? checkpoints.createCheckpoint(runningTime)
+                                : runningTime.createCheckpoint(ByteString.EMPTY))
                 .setEndpoint(progress.endpoint())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();
     }
 
-    ExecutionStatus describeEnd(TaskExecutor.Progress progress) {
-        ExecutionStatus.Builder status =
-                createStatus(progress, revision + 1).setCheckpoint(runningTime.createCheckpoint(progress.state()));
-        if (stopReason == StopReason.STOP_REASON_COMPLETED
-                || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
+    /** Returns null until the execution has ended and its last state is written. */
+    @Nullable
+    ExecutionStatus describeEnd(long nowNanos) {
+        TaskExecutor.Progress progress = getProgress();
+        ended = progress.hasEnded();
+        if (!ended) {
+            return null;
+        }
+        boolean completed = stopReason == StopReason.STOP_REASON_COMPLETED
+                || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
+        // Nothing continues from a completed task, so it does not wait for a blob.
+        boolean stateOmitted = completed && progress.state().size() > Checkpoints.MAX_INLINE_BYTES;
+        if (!stateOmitted && !checkpoints.takeState(progress.state(), nowNanos)) {
+            return null;
+        }
+        ExecutionStatus.Builder status = createStatus(progress, revision + 1)
+                .setCheckpoint(
+                        stateOmitted
+                                ? runningTime.createCheckpoint(ByteString.EMPTY)
+                                : checkpoints.createCheckpoint(runningTime));
+        if (completed) {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_COMPLETED)
                     .setAssignment(assignment.toBuilder().clearCheckpoint());
         } else if (stopReason == null) {
@@ -98,6 +133,10 @@ final class RunningExecution {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_STOPPED);
         }
         return status.build();
+    }
+
+    private TaskExecutor.Progress getProgress() {
+        return checkpoints.limitState(execution.getProgress());
     }
 
     private ExecutionStatus.Builder createStatus(TaskExecutor.Progress progress, long statusRevision) {

@@ -84,6 +84,10 @@ public interface TaskExecutor {
             this(phase, slots, state, "", "", "", "");
         }
 
+        Progress withoutState(String error) {
+            return new Progress(phase, slots, ByteString.EMPTY, endpoint, notReadyReason, error, failure);
+        }
+
         /** Returns whether nothing of the execution is left, so that its resources can be used again. */
         public boolean hasEnded() {
             return phase != ExecutionPhase.EXECUTION_PHASE_STARTED && phase != ExecutionPhase.EXECUTION_PHASE_READY;

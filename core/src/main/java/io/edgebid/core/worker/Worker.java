@@ -2,10 +2,12 @@ package io.edgebid.core.worker;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseId;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the executions that the site's leader assigns to this node, and stops each when a lease that covers it ends. */
@@ -30,11 +33,15 @@ public final class Worker {
 
     private final long incarnation;
     private final TaskExecutor executor;
+    private final BlobStore blobs;
     private final ExecutionListener listener;
     private final Consumer<WorkerReport> reportSender;
     private final Map<Long, RunningExecution> running = new LinkedHashMap<>();
     /** Kept until the leader has recorded them, so that a repeated start cannot run one again. */
     private final Map<Long, ExecutionStatus> stopped = new LinkedHashMap<>();
+
+    /** The starts that wait for their state, by execution id. */
+    private final Map<Long, DeferredStart> deferredStarts = new HashMap<>();
 
     private final Map<LeaseId, SiteLease> siteLeases = new HashMap<>();
     private final List<ExecutionStatus> changes = new ArrayList<>();
@@ -48,8 +55,12 @@ public final class Worker {
     private long term;
     private long sequenceNumber;
     private long leaseExpiryCount;
+    private boolean blobsAccepted;
     private boolean shuttingDown;
     private @Nullable Runnable releaseCallback;
+
+    /** @param expiryNanos the end of its leases so far. After that the leader may have restarted the task elsewhere */
+    private record DeferredStart(Assignment assignment, long expiryNanos) {}
 
     static final class SiteLease {
         long expiryNanos = Timing.NEVER;
@@ -57,9 +68,14 @@ public final class Worker {
 
     /** {@code incarnation} identifies this process lifetime, and so its clock. */
     public Worker(
-            long incarnation, TaskExecutor executor, ExecutionListener listener, Consumer<WorkerReport> reportSender) {
+            long incarnation,
+            TaskExecutor executor,
+            BlobStore blobs,
+            ExecutionListener listener,
+            Consumer<WorkerReport> reportSender) {
         this.incarnation = incarnation;
         this.executor = executor;
+        this.blobs = blobs;
         this.listener = listener;
         this.reportSender = reportSender;
     }
@@ -77,6 +93,16 @@ public final class Worker {
         return running.values().stream()
                 .filter(execution -> !execution.isKilled())
                 .map(execution -> execution.assignment)
+                .toList();
+    }
+
+    /** Lists the blobs that this worker may still report. */
+    public List<BlobReference> listBlobs() {
+        return Stream.concat(
+                        running.values().stream().flatMap(execution -> Stream.ofNullable(execution.getBlob())),
+                        stopped.values().stream()
+                                .filter(status -> status.getCheckpoint().hasBlob())
+                                .map(status -> status.getCheckpoint().getBlob()))
                 .toList();
     }
 
@@ -111,7 +137,7 @@ public final class Worker {
         heartbeatNanos = nowNanos;
         changes.clear();
         List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
-        running.values().forEach(execution -> statuses.add(execution.describeProgress(nowNanos)));
+        running.values().forEach(execution -> statuses.add(execution.describeForHeartbeat(nowNanos)));
         List<List<ExecutionStatus>> parts = FrameLimits.splitList(statuses, FrameLimits.MAX_LIST_BYTES);
         // A release must not overtake a final checkpoint. The list shrinks to one part as the leader records them.
         WorkerReport.Builder heartbeat =
@@ -161,6 +187,7 @@ public final class Worker {
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         if (command.getWorkerLeaseNanos() > 0) {
+            blobsAccepted = command.getBlobsAccepted();
             leaseExpiryNanos = Math.max(leaseExpiryNanos, command.getLeaseStartNanos() + command.getWorkerLeaseNanos());
         }
         for (SiteLeaseDuration grant : command.getSiteLeasesList()) {
@@ -168,13 +195,18 @@ public final class Worker {
             lease.expiryNanos = Math.max(lease.expiryNanos, command.getLeaseStartNanos() + grant.getDurationNanos());
         }
 
-        command.getStartsList().forEach(assignment -> startExecution(assignment, nowNanos));
+        command.getStartsList().forEach(assignment -> startExecution(assignment, null, nowNanos));
+        if (command.getStartsCount() > 0 && changes.isEmpty() && !deferredStarts.isEmpty()) {
+            // Or the leader would take this worker for silent.
+            reportSender.accept(createReport(nowNanos).build());
+        }
         for (long executionId : command.getForgetExecutionIdsList()) {
             RunningExecution execution = running.get(executionId);
             if (execution != null && execution.stopReason == null) {
                 stopExecution(executionId, StopReason.STOP_REASON_CANCELLED, nowNanos);
             }
             stopped.remove(executionId);
+            deferredStarts.remove(executionId);
         }
     }
 
@@ -190,7 +222,8 @@ public final class Worker {
         sendHeartbeat(nowNanos);
     }
 
-    private void startExecution(Assignment assignment, long nowNanos) {
+    /** {@code loadedState} is the content of the assignment's blob, if that has been loaded. */
+    private void startExecution(Assignment assignment, @Nullable ByteString loadedState, long nowNanos) {
         long executionId = assignment.getExecutionId();
         RunningExecution execution = running.get(executionId);
         if (execution == null) {
@@ -206,14 +239,48 @@ public final class Worker {
                 // The leader repeats the start.
                 return;
             }
+            Assignment resolved = assignment;
+            if (loadedState != null) {
+                resolved = assignment.toBuilder()
+                        .setCheckpoint(assignment.getCheckpoint().toBuilder()
+                                .clearBlob()
+                                .setState(loadedState))
+                        .build();
+            } else if (assignment.getCheckpoint().hasBlob()) {
+                deferStart(assignment, getExpiryNanos(siteLease));
+                return;
+            }
+            deferredStarts.remove(executionId);
             TaskExecutor.Execution started = executor.start(
-                    assignment, nowNanos, getExpiryNanos(siteLease), endNanos -> handleEnd(executionId, endNanos));
-            execution = new RunningExecution(assignment, started, siteLease, nowNanos);
+                    resolved, nowNanos, getExpiryNanos(siteLease), endNanos -> handleEnd(executionId, endNanos));
+            CheckpointWriter checkpoints =
+                    new CheckpointWriter(blobs, () -> blobsAccepted, endNanos -> handleWrite(executionId, endNanos));
+            execution = new RunningExecution(assignment, started, siteLease, checkpoints, nowNanos);
             running.put(executionId, execution);
             trackExpiry(execution);
             listener.onExecutionStarted(assignment, nowNanos);
         }
         queueStatus(execution, nowNanos);
+    }
+
+    /** The leader repeats a start until it has run, which also repeats a load that failed. */
+    private void deferStart(Assignment assignment, long expiryNanos) {
+        long executionId = assignment.getExecutionId();
+        BlobReference blob = assignment.getCheckpoint().getBlob();
+        if (deferredStarts.put(executionId, new DeferredStart(assignment, expiryNanos)) != null) {
+            return;
+        }
+        blobs.loadState(blob, (state, nowNanos) -> {
+            DeferredStart start = deferredStarts.remove(executionId);
+            if (start != null
+                    && state != null
+                    && nowNanos < start.expiryNanos()
+                    && start.assignment().getCheckpoint().getBlob().equals(blob)) {
+                stopExpired(nowNanos);
+                startExecution(start.assignment(), state, nowNanos);
+                reportChanges(nowNanos);
+            }
+        });
     }
 
     /** Asks the execution to stop if it runs, and in any case makes sure that it never starts. */
@@ -239,7 +306,7 @@ public final class Worker {
 
     private void queueStatus(RunningExecution execution, long nowNanos) {
         if (!removeIfEnded(execution, nowNanos)) {
-            changes.add(execution.describeProgress(nowNanos));
+            changes.add(execution.describeProgress(/* withState= */ false));
         }
     }
 
@@ -252,12 +319,20 @@ public final class Worker {
         reportChanges(nowNanos);
     }
 
+    private void handleWrite(long executionId, long nowNanos) {
+        stopExpired(nowNanos);
+        RunningExecution execution = running.get(executionId);
+        if (execution != null && !removeIfEnded(execution, nowNanos)) {
+            changes.add(execution.describeProgress(/* withState= */ true));
+        }
+        reportChanges(nowNanos);
+    }
+
     private boolean removeIfEnded(RunningExecution execution, long nowNanos) {
-        TaskExecutor.Progress progress = execution.execution.getProgress();
-        if (!progress.hasEnded()) {
+        ExecutionStatus status = execution.describeEnd(nowNanos);
+        if (status == null) {
             return false;
         }
-        ExecutionStatus status = execution.describeEnd(progress);
         running.remove(status.getExecutionId());
         stopped.put(status.getExecutionId(), status);
         changes.add(status);

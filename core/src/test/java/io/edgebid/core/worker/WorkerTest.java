@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
@@ -31,11 +32,14 @@ class WorkerTest {
             .setSpec(TaskSpec.newBuilder().setDurationMs(60_000))
             .build();
 
+    private static final ByteString LARGE_STATE = ByteString.copyFrom(new byte[Checkpoints.MAX_INLINE_BYTES + 1]);
+
     private final List<String> events = new ArrayList<>();
     private final List<ManualExecution> executions = new ArrayList<>();
     private final List<WorkerReport> reports = new ArrayList<>();
+    private final ManualBlobStore blobs = new ManualBlobStore();
     private final Worker worker = new Worker(
-            INCARNATION, (_, _, _, onEnded) -> new ManualExecution(onEnded), new EventRecorder(), reports::add);
+            INCARNATION, (_, _, _, onEnded) -> new ManualExecution(onEnded), blobs, new EventRecorder(), reports::add);
     private boolean slowStops;
 
     @Test
@@ -178,6 +182,86 @@ class WorkerTest {
                         tuple(3L, ExecutionPhase.EXECUTION_PHASE_FAILED));
     }
 
+    @Test
+    void statusChangeThatMeetsAHeartbeatKeepsThePeriodicCheckpoint() {
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        worker.step(fromMillis(500));
+        executions.getFirst().phase = ExecutionPhase.EXECUTION_PHASE_STARTED;
+        worker.step(fromMillis(1000));
+
+        assertThat(reports.getLast().getExecutions(0).getCheckpoint().getState().toStringUtf8())
+                .isEqualTo("state");
+    }
+
+    @Test
+    void stopIsReportedOnceItsLargeStateIsWritten() {
+        worker.handleCommand(
+                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        executions.getFirst().state = LARGE_STATE;
+        worker.shutDown(1, () -> {});
+        assertThat(reports).noneMatch(WorkerReport::getLeaseReleased);
+
+        blobs.finishOperations(2);
+
+        assertThat(reports.getLast().getLeaseReleased()).isTrue();
+        assertThat(reports.getLast().getExecutions(0).getCheckpoint().getBlob()).isEqualTo(blobs.addState(LARGE_STATE));
+        assertThat(worker.listBlobs()).containsExactly(blobs.addState(LARGE_STATE));
+    }
+
+    @Test
+    void largeStateIsAnErrorUnderALeaderThatStoresNoBlobs() {
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        executions.getFirst().state = LARGE_STATE;
+        worker.shutDown(1, () -> {});
+
+        ExecutionStatus status = reports.getLast().getExecutions(0);
+        assertThat(status.getCheckpointError()).contains("more than 4096 bytes");
+        assertThat(Checkpoints.hasState(status.getCheckpoint())).isFalse();
+    }
+
+    @Test
+    void startWaitsForItsBlob() {
+        worker.handleCommand(
+                createGrant(1, 0).addStarts(createLargeAssignment()).build(), 0);
+        assertThat(events).isEmpty();
+        assertThat(reports).hasSize(1);
+
+        blobs.finishOperations(1);
+
+        assertThat(events).containsExactly("start");
+    }
+
+    @Test
+    void startThatWaitedBeyondItsLeaseDoesNotRunUnderALaterOne() {
+        worker.handleCommand(
+                createGrant(1, 0).addStarts(createLargeAssignment()).build(), 0);
+        worker.handleCommand(createGrant(2, 4000).build(), fromMillis(4000));
+
+        blobs.finishOperations(fromMillis(4001));
+
+        assertThat(events).isEmpty();
+    }
+
+    @Test
+    void startThatWasStoppedAndForgottenWhileItWaitedDoesNotRun() {
+        worker.handleCommand(
+                createGrant(1, 0).addStarts(createLargeAssignment()).build(), 0);
+        worker.handleCommand(
+                createGrant(2, 0)
+                        .addStops(StopExecution.newBuilder().setExecutionId(1))
+                        .build(),
+                1);
+        worker.handleCommand(createGrant(3, 0).addForgetExecutionIds(1).build(), 2);
+
+        blobs.finishOperations(3);
+
+        assertThat(events).isEmpty();
+    }
+
+    private Assignment.Builder createLargeAssignment() {
+        return ASSIGNMENT.toBuilder().setCheckpoint(Checkpoint.newBuilder().setBlob(blobs.addState(LARGE_STATE)));
+    }
+
     private static WorkerCommand.Builder createGrant(long sequenceNumber, int startMs) {
         return WorkerCommand.newBuilder()
                 .setTerm(1)
@@ -207,6 +291,7 @@ class WorkerTest {
     private class ManualExecution implements TaskExecutor.Execution {
         final LongConsumer onEnded;
         ExecutionPhase phase = ExecutionPhase.EXECUTION_PHASE_READY;
+        ByteString state = ByteString.copyFromUtf8("state");
 
         ManualExecution(LongConsumer onEnded) {
             this.onEnded = onEnded;
@@ -218,7 +303,7 @@ class WorkerTest {
 
         @Override
         public TaskExecutor.Progress getProgress() {
-            return new TaskExecutor.Progress(phase, List.of(2), ByteString.copyFromUtf8("state"));
+            return new TaskExecutor.Progress(phase, List.of(2), state);
         }
 
         @Override

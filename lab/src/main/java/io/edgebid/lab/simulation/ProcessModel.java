@@ -9,8 +9,10 @@ import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.executor.FaultInjector;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.executor.SimulatedStates;
 import io.edgebid.node.platform.EventLoop;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -27,6 +29,8 @@ public final class ProcessModel {
     private boolean runsProcesses;
     private FaultInjector faults = (_, _) -> Fault.NONE;
     private Predicate<TaskSpec> isSourceOffline = _ -> false;
+    private SimulatedStates.Sizer sizer = SimulatedStates.Sizer.FINAL_ONLY;
+    private BiFunction<Assignment, Execution, Execution> observer = (_, execution) -> execution;
     private int maxExecutionCount;
     private int maxSlotsPerExecution;
 
@@ -71,18 +75,26 @@ public final class ProcessModel {
         this.maxSlotsPerExecution = maxSlotsPerExecution;
     }
 
-    TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
-        SimulatedExecutor executor = new SimulatedExecutor(new FaultInjector() {
-            @Override
-            public Fault chooseFault(Assignment assignment, List<Integer> slots) {
-                return faults.chooseFault(assignment, slots);
-            }
+    /** {@code observer} wraps each execution that starts from now on. */
+    void setStates(SimulatedStates.Sizer sizer, BiFunction<Assignment, Execution, Execution> observer) {
+        this.sizer = sizer;
+        this.observer = observer;
+    }
 
-            @Override
-            public boolean isSourceOffline(TaskSpec spec) {
-                return isSourceOffline.test(spec);
-            }
-        });
+    TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
+        SimulatedExecutor executor = new SimulatedExecutor(
+                new FaultInjector() {
+                    @Override
+                    public Fault chooseFault(Assignment assignment, List<Integer> slots) {
+                        return faults.chooseFault(assignment, slots);
+                    }
+
+                    @Override
+                    public boolean isSourceOffline(TaskSpec spec) {
+                        return isSourceOffline.test(spec);
+                    }
+                },
+                (spec, resultCount) -> sizer.chooseSize(spec, resultCount));
         return new TaskExecutor() {
             @Override
             public List<String> listModels() {
@@ -106,7 +118,8 @@ public final class ProcessModel {
 
             @Override
             public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded) {
-                Execution execution = executor.start(assignment, nowNanos, expiryNanos, onEnded);
+                Execution execution =
+                        observer.apply(assignment, executor.start(assignment, nowNanos, expiryNanos, onEnded));
                 return maxStopNanos == 0
                         ? execution
                         : new SlowExecution(

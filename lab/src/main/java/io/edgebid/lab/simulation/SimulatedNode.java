@@ -60,6 +60,10 @@ public final class SimulatedNode {
         return processModel;
     }
 
+    public MemoryDisk getDisk() {
+        return disk;
+    }
+
     public boolean isAlive() {
         return !process.loop.isKilled();
     }
@@ -229,7 +233,8 @@ public final class SimulatedNode {
                 return;
             }
             Transmission transmission = new Transmission(getId(), destination, frame);
-            if (destination.equals(getId()) || !(transmission.isLocal() || frame.hasEnvelope())) {
+            if (destination.equals(getId())
+                    || !(transmission.isLocal() || frame.hasEnvelope() || frame.hasBlobTransfer())) {
                 throw new IllegalArgumentException(frame.getBodyCase() + " must not be sent to " + destination);
             }
             if (frame.getSerializedSize() > FrameLimits.MAX_FRAME_BYTES) {

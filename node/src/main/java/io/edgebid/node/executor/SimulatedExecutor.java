@@ -9,33 +9,37 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.executor.FaultInjector.Fault;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Simulates inference by computing, from a {@link WorkProfile}, how many results are due. Tasks on one machine share
- * a model for as long as any of them runs. A checkpoint is a version byte and the 64-bit count of results.
+ * a model for as long as any of them runs.
  */
 public final class SimulatedExecutor implements TaskExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedExecutor.class);
-    private static final byte CHECKPOINT_VERSION = 1;
-    private static final int CHECKPOINT_BYTES = 1 + Long.BYTES;
 
     private final Map<ModelKey, ResidentModel> residentModels = new HashMap<>();
     private final SlotAllocator slotAllocator = new SlotAllocator();
     private final FaultInjector faults;
+    private final SimulatedStates.Sizer sizer;
 
     public SimulatedExecutor() {
         this((_, _) -> Fault.NONE);
     }
 
     public SimulatedExecutor(FaultInjector faults) {
+        this(faults, SimulatedStates.Sizer.FINAL_ONLY);
+    }
+
+    public SimulatedExecutor(FaultInjector faults, SimulatedStates.Sizer sizer) {
         this.faults = faults;
+        this.sizer = sizer;
     }
 
     @Override
@@ -53,20 +57,15 @@ public final class SimulatedExecutor implements TaskExecutor {
 
     private static long readResultCount(Assignment assignment) {
         ByteString state = assignment.getCheckpoint().getState();
-        if (state.size() == CHECKPOINT_BYTES && state.byteAt(0) == CHECKPOINT_VERSION) {
-            return ByteBuffer.wrap(state.toByteArray()).getLong(1);
-        }
-        if (!state.isEmpty()) {
+        OptionalLong resultCount = SimulatedStates.readResultCount(state);
+        if (resultCount.isEmpty() && !state.isEmpty()) {
             // Results can be recomputed, whereas an exception would stop every machine that gets this task.
             LOG.warn(
-                    "Execution {} starts from the beginning: its checkpoint has version {} and {} bytes, expected {} and {}",
+                    "Execution {} starts from the beginning: its checkpoint of {} bytes is not that of a simulated task",
                     assignment.getExecutionId(),
-                    state.byteAt(0),
-                    state.size(),
-                    CHECKPOINT_VERSION,
-                    CHECKPOINT_BYTES);
+                    state.size());
         }
-        return 0;
+        return resultCount.orElse(0);
     }
 
     private record ModelKey(int machine, String model) {}
@@ -91,6 +90,7 @@ public final class SimulatedExecutor implements TaskExecutor {
         private final long startNanos;
         private final long workStartNanos;
         private long advancedNanos;
+        private long emittedResultCount;
         private Progress progress;
 
         SimulatedExecution(Assignment assignment, List<Integer> slots, long nowNanos) {
@@ -117,6 +117,7 @@ public final class SimulatedExecutor implements TaskExecutor {
                 end("a simulated fault ended it");
             } else {
                 updateReadiness();
+                updateState();
             }
         }
 
@@ -134,11 +135,31 @@ public final class SimulatedExecutor implements TaskExecutor {
             boolean ready =
                     advancedNanos >= model.loadedNanos && advancedNanos - startNanos < fault.notReadyDelayNanos();
             if (ready && progress.phase() == EXECUTION_PHASE_STARTED) {
-                progress = new Progress(EXECUTION_PHASE_READY, slots, ByteString.EMPTY);
+                progress = new Progress(EXECUTION_PHASE_READY, slots, progress.state());
             } else if (!ready && progress.phase() == EXECUTION_PHASE_READY) {
                 progress = new Progress(
-                        EXECUTION_PHASE_STARTED, slots, ByteString.EMPTY, "", "a simulated fault stalled it", "", "");
+                        EXECUTION_PHASE_STARTED, slots, progress.state(), "", "a simulated fault stalled it", "", "");
             }
+        }
+
+        /** Emits a periodic checkpoint. */
+        private void updateState() {
+            if (progress.phase() != EXECUTION_PHASE_READY) {
+                return;
+            }
+            long resultCount = countResults();
+            int size = sizer.chooseSize(spec, resultCount);
+            if (size > 0 && resultCount != emittedResultCount) {
+                emittedResultCount = resultCount;
+                progress = new Progress(
+                        EXECUTION_PHASE_READY, slots, SimulatedStates.createState(spec, resultCount, size));
+            }
+        }
+
+        private long countResults() {
+            long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
+            return profile.countResults(
+                    profile.computeWorkNanos(initialResultCount) + Math.max(0, workEndNanos - workStartNanos));
         }
 
         private void end(String failure) {
@@ -149,12 +170,8 @@ public final class SimulatedExecutor implements TaskExecutor {
                 residentModels.remove(modelKey);
             }
             slotAllocator.release(modelKey.machine(), slots);
-            long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
-            long workNanos = profile.computeWorkNanos(initialResultCount) + Math.max(0, workEndNanos - workStartNanos);
-            ByteString state = ByteString.copyFrom(ByteBuffer.allocate(CHECKPOINT_BYTES)
-                    .put(CHECKPOINT_VERSION)
-                    .putLong(profile.countResults(workNanos))
-                    .flip());
+            long resultCount = countResults();
+            ByteString state = SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
             progress = new Progress(EXECUTION_PHASE_STOPPED, slots, state, "", "", "", failure);
         }
     }

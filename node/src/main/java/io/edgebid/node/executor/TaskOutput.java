@@ -145,7 +145,10 @@ final class TaskOutput {
     }
 
     private void handleCheckpoint(ByteString checkpoint) {
-        if (checkpoint.isEmpty() || checkpoint.size() > Checkpoints.MAX_STATE_BYTES) {
+        if (checkpoint.size() > Checkpoints.MAX_STATE_BYTES) {
+            checkpointError = Checkpoints.TOO_LARGE_ERROR;
+            logLine(checkpointError);
+        } else if (checkpoint.isEmpty()) {
             dropCheckpoint("it must have 1 to " + Checkpoints.MAX_STATE_BYTES + " bytes");
         } else if (!checkpoint.isValidUtf8()) {
             dropCheckpoint("it is not valid UTF-8");

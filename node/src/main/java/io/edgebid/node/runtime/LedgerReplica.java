@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
@@ -21,6 +22,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,14 @@ final class LedgerReplica implements Replica {
     /** Leaves out the entries that a follower has deferred. */
     long getLiveRowBytes() {
         return ledger.getLiveRowBytes();
+    }
+
+    /** Unless {@code current}, a follower's view may be {@link #FOLLOWER_APPLY_DELAY} old, which costs nothing. */
+    Set<BlobReference> viewBlobs(boolean current) {
+        if (current) {
+            applyDeferredEntries();
+        }
+        return ledger.viewBlobs();
     }
 
     private void throwIfFailed() {

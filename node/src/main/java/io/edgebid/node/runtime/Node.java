@@ -12,6 +12,8 @@ import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.BlobReport;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Frame;
@@ -22,6 +24,7 @@ import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
+import io.edgebid.node.blob.BlobService;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.NodeObserver;
@@ -33,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
@@ -56,6 +60,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final NodeObserver observer;
     private final LedgerReplica replica;
     private final ReplicatedLog log;
+    private final BlobService blobs;
     private final Worker worker;
     private final Gateway gateway;
     private final FrameFilter filter;
@@ -72,6 +77,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private long loadNanos = Timing.NEVER;
     private boolean gatewayTickScheduled;
     private boolean joined;
+    private boolean blobsCopied;
     private boolean stopping;
     private boolean leaseReleased;
     private boolean stopped;
@@ -84,9 +90,12 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.directory = settings.directory();
         Site site = directory.getSite(settings.id().site());
         long incarnation = platform.random().nextLong();
+        this.blobs = new BlobService(
+                settings.id(), loop, platform.disk(), this::send, settings.checkpointRateMbps(), new BlobOwner());
         this.worker = new Worker(
                 incarnation,
                 executor,
+                blobs,
                 observer,
                 report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
         this.gateway = new Gateway(
@@ -97,6 +106,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     public void start() {
+        blobs.start();
         log.start();
         stepWorker();
     }
@@ -137,8 +147,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     @Override
     public void receive(NodeId sender, Frame frame, long arrivalNanos) {
-        // Other sites send only envelopes, and this one never does.
-        if (sender.site().equals(settings.id().site()) == frame.hasEnvelope()) {
+        // Other sites send only envelopes and blobs, and this one never sends envelopes.
+        if (sender.site().equals(settings.id().site()) == frame.hasEnvelope() && !frame.hasBlobTransfer()) {
             return;
         }
         if (frame.hasReplication()) {
@@ -148,7 +158,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             sendToLeader(Frame.newBuilder()
                     .setRelayed(
                             RelayedEnvelope.newBuilder().setSite(sender.site()).setEnvelope(frame.getEnvelope())));
-        } else if (!stopped && (leadership != null || isFromLeader(frame))) {
+        } else if (!stopped && (leadership != null || isFromLeader(frame) || frame.hasBlobTransfer())) {
             Frame valid = filter.filterFrame(sender, frame);
             if (valid != null) {
                 dispatchFrame(sender, valid, arrivalNanos);
@@ -157,7 +167,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private static boolean isFromLeader(Frame frame) {
-        return frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice();
+        return frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice() || frame.hasBlobCommand();
     }
 
     private static boolean startsPlacement(Frame frame) {
@@ -195,6 +205,11 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
             case REPLY -> gateway.handleReply(frame.getReply(), nowNanos);
             case LEADER_NOTICE -> handleLeaderNotice(sender, frame.getLeaderNotice());
+            case BLOB_TRANSFER -> blobs.handleTransfer(sender, frame.getBlobTransfer());
+            case BLOB_COMMAND -> blobs.handleCommand(sender, frame.getBlobCommand());
+            case BLOB_REPORT ->
+                deliverIfLeading(
+                        controller -> controller.handleBlobReport(sender.index(), frame.getBlobReport(), nowNanos));
             case REPLICATION, BODY_NOT_SET -> {}
         }
     }
@@ -215,8 +230,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         // A restarted voter counts as failed until it has rejoined. Later changes of voters do not affect readiness.
         boolean serving =
                 latestNotice.getReady() && worker.hasLease(loop.nanoTime()) && !stopping && !log.isWithdrawn();
-        joined |= serving && (log.isVoter() || log.isRedundant());
-        return new NodeStatus(serving && joined ? null : findNotReadyReason(), leadership != null, log.isVoter());
+        // A new voter is a whole copy of its site, as a backup needs, only once it has the blobs too.
+        blobsCopied = log.isVoter() && (blobsCopied || blobs.hasBlobs(replica.viewBlobs(/* current= */ true)));
+        joined |= serving && (blobsCopied || log.isRedundant());
+        return new NodeStatus(serving && joined ? null : findNotReadyReason(), leadership != null, blobsCopied);
     }
 
     private Reason findNotReadyReason() {
@@ -353,6 +370,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void stepWorker() {
         if (!stopped) {
             worker.step(loop.nanoTime());
+            blobs.tick();
             long dueNanos = loop.nanoTime() + Worker.STEP_INTERVAL;
             loop.schedule(Worker.STEP_INTERVAL, () -> {
                 schedulingDelay.addSample(dueNanos, loop.nanoTime());
@@ -390,6 +408,37 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             loop.execute(() -> receive(destination, frame, loop.nanoTime()));
         } else {
             platform.network().send(destination, frame);
+        }
+    }
+
+    private final class BlobOwner implements BlobService.Owner {
+        @Override
+        public Set<BlobReference> viewLedgerBlobs() {
+            Set<BlobReference> namedBlobs = replica.viewBlobs(/* current= */ false);
+            return namedBlobs.isEmpty() || log.isVoter() ? namedBlobs : Set.of();
+        }
+
+        @Override
+        public List<BlobReference> listWorkerBlobs() {
+            return worker.listBlobs();
+        }
+
+        @Override
+        public List<Integer> listVoters() {
+            return Stream.concat(
+                            log.getVoters().stream(), Stream.ofNullable(leader).map(NodeId::index))
+                    .distinct()
+                    .toList();
+        }
+
+        @Override
+        public List<Integer> listNodes(String site) {
+            return directory.containsSite(site) ? directory.getSite(site).listNodes() : List.of();
+        }
+
+        @Override
+        public void sendToLeader(BlobReport.Builder report) {
+            Node.this.sendToLeader(Frame.newBuilder().setBlobReport(report));
         }
     }
 }

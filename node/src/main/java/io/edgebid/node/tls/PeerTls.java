@@ -37,28 +37,28 @@ public final class PeerTls {
     /** The wire format's version, negotiated with ALPN so that it costs no round trip. */
     public static final String PROTOCOL = "edgebid/2";
 
+    /** The same format, on a second connection that carries only blobs. */
+    public static final String BLOB_PROTOCOL = "edgebid-blobs/1";
+
     private final X509Certificate[] authorities;
     private final X509Certificate[] chain;
     private final PrivateKey key;
+    private final SslProvider provider;
 
     private final SslContext clientContext;
     private final SslContext serverContext;
     private @Nullable SslContext apiContext;
+    private @Nullable SslContext blobClientContext;
 
     private PeerTls(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key, SslProvider provider)
             throws SSLException {
         this.authorities = authorities;
         this.chain = chain;
         this.key = key;
-        clientContext = buildPeerContext(
-                SslContextBuilder.forClient()
-                        .keyManager(key, chain)
-                        // A peer is identified by its node id, not by a host name: see readPeerId.
-                        .endpointIdentificationAlgorithm(null),
-                authorities,
-                provider);
+        this.provider = provider;
+        clientContext = buildClientContext(PROTOCOL);
         serverContext = buildPeerContext(
-                SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), authorities, provider);
+                SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), PROTOCOL, BLOB_PROTOCOL);
     }
 
     /**
@@ -103,6 +103,19 @@ public final class PeerTls {
 
     public SslHandler createHandler(ByteBufAllocator allocator, boolean client) {
         return (client ? clientContext : serverContext).newHandler(allocator);
+    }
+
+    /** Returns the dialing side of a connection for blobs. */
+    public SslHandler createBlobHandler(ByteBufAllocator allocator) {
+        // Lazy, since most nodes never need it.
+        if (blobClientContext == null) {
+            try {
+                blobClientContext = buildClientContext(BLOB_PROTOCOL);
+            } catch (SSLException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return blobClientContext.newHandler(allocator);
     }
 
     /** Returns the server side of an API connection, whose client presents a token instead of a certificate. */
@@ -163,11 +176,15 @@ public final class PeerTls {
         CertificateIdentity identity = CertificateIdentity.read(
                 (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
         NodeId peer = new NodeId(identity.site(), identity.index());
-        if (!PROTOCOL.equals(handler.applicationProtocol())) {
+        if (!PROTOCOL.equals(handler.applicationProtocol()) && !isForBlobs(handler)) {
             throw new SSLException(peer + " does not support protocol version " + PROTOCOL
                     + ": it runs an incompatible release of edgebid, so upgrade all nodes of the city together");
         }
         return peer;
+    }
+
+    public static boolean isForBlobs(SslHandler handler) {
+        return BLOB_PROTOCOL.equals(handler.applicationProtocol());
     }
 
     /** Returns the message of the root cause, since the outer ones say only that a handshake failed. */
@@ -180,9 +197,17 @@ public final class PeerTls {
         return message == null ? error.toString() : message;
     }
 
-    private static SslContext buildPeerContext(
-            SslContextBuilder builder, X509Certificate[] authorities, SslProvider provider) throws SSLException {
-        return buildContext(builder.sslProvider(provider).trustManager(authorities), PROTOCOL);
+    private SslContext buildClientContext(String protocol) throws SSLException {
+        return buildPeerContext(
+                SslContextBuilder.forClient()
+                        .keyManager(key, chain)
+                        // A peer is identified by its node id, not by a host name: see readPeerId.
+                        .endpointIdentificationAlgorithm(null),
+                protocol);
+    }
+
+    private SslContext buildPeerContext(SslContextBuilder builder, String... protocols) throws SSLException {
+        return buildContext(builder.sslProvider(provider).trustManager(authorities), protocols);
     }
 
     private static SslContext buildContext(SslContextBuilder builder, String... applicationProtocols)

@@ -46,7 +46,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
                     .setTcpKeepIntvl(1);
         }
-        tlsHandler = tls.createHandler(channel.alloc(), dialedPeer != null);
+        tlsHandler = dialedPeer != null && dialedPeer.isForBlobs()
+                ? tls.createBlobHandler(channel.alloc())
+                : tls.createHandler(channel.alloc(), dialedPeer != null);
         tlsHandler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         channel.pipeline().addLast(tlsHandler, new FrameCodec(), this);
     }
@@ -96,10 +98,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         FrameCodec.ReceivedFrame received = (FrameCodec.ReceivedFrame) message;
-        if (sender.isInSite() || received.frame().hasEnvelope()) {
+        if (sender.isInSite()
+                || received.frame().hasEnvelope()
+                || received.frame().hasBlobTransfer()) {
             transport.onFrameReceived(sender.getId(), received);
         } else {
-            rejectPeer("another site may send only envelopes, got "
+            rejectPeer("another site may send only envelopes and blobs, got "
                     + received.frame().getBodyCase());
         }
     }

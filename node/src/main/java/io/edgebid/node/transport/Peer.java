@@ -14,12 +14,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Another node: the connection to it, and the frames not yet written to that connection. */
+/** Another node: one connection to it, and the frames not yet written to that connection. */
 final class Peer {
     /** Enough for the chunks of a Raft snapshot. */
     private static final int IN_SITE_QUEUE_BYTES = 8 << 20;
 
     private static final int CROSS_SITE_QUEUE_BYTES = 1 << 20;
+    /** More than the chunks that a node requests at once. */
+    private static final int BLOB_QUEUE_BYTES = 20 << 20;
+
     private static final long MAX_QUEUE_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long DUPLICATE_TIMEOUT_NANOS =
             TimeUnit.MILLISECONDS.toNanos(2L * Connection.ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
@@ -30,6 +33,7 @@ final class Peer {
 
     private final EventLoop loop;
     private final boolean inSite;
+    private final boolean forBlobs;
     private final int maxQueueBytes;
     /** If both nodes have dialed, both keep the connection that the lower one dialed. */
     private final boolean prefersDialed;
@@ -39,12 +43,13 @@ final class Peer {
     private @Nullable ByteBuf queue;
     private long queueStartNanos;
 
-    Peer(NodeId self, NodeId id, EventLoop loop) {
+    Peer(NodeId self, NodeId id, EventLoop loop, boolean forBlobs) {
+        this.forBlobs = forBlobs;
         this.id = id;
 
         this.loop = loop;
         inSite = self.site().equals(id.site());
-        maxQueueBytes = inSite ? IN_SITE_QUEUE_BYTES : CROSS_SITE_QUEUE_BYTES;
+        maxQueueBytes = forBlobs ? BLOB_QUEUE_BYTES : inSite ? IN_SITE_QUEUE_BYTES : CROSS_SITE_QUEUE_BYTES;
         prefersDialed = NODE_ORDER.compare(self, id) < 0;
     }
 
@@ -60,6 +65,10 @@ final class Peer {
 
     boolean isInSite() {
         return inSite;
+    }
+
+    boolean isForBlobs() {
+        return forBlobs;
     }
 
     boolean isConnected() {

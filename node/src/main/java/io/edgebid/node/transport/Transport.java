@@ -34,7 +34,10 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The real {@link Network}: one mutually authenticated TLS connection per pair of nodes, used in both directions. */
+/**
+ * The real {@link Network}: one mutually authenticated TLS connection per pair of nodes, used in both directions. Blobs
+ * get a second one when the first is sent, so that no other frame waits behind them.
+ */
 public final class Transport implements Network {
     private static final int MAX_INCOMING_HANDSHAKE_COUNT = 1024;
     // Both are shorter than the kernel's first SYN retransmission (1 s), so that a healed link is found sooner.
@@ -51,8 +54,10 @@ public final class Transport implements Network {
     private final @Nullable LinkEmulator emulator;
     private final Consumer<String> warningLog;
     private final DialScheduler dialScheduler;
+    private final DialScheduler blobDialScheduler;
     private final AddressCache addressCache;
     private final Map<NodeId, Peer> peers = new HashMap<>();
+    private final Map<NodeId, Peer> blobPeers = new HashMap<>();
     private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
     private final SequencedSet<Connection> incomingHandshakes = new LinkedHashSet<>();
     private Map<NodeId, PeerEntry> entries;
@@ -85,6 +90,7 @@ public final class Transport implements Network {
         this.emulator = emulator;
         this.warningLog = warningLog;
         dialScheduler = new DialScheduler(loop, this::dialPeer);
+        blobDialScheduler = new DialScheduler(loop, this::dialPeer);
         addressCache = new AddressCache(loop, resolver, warningLog);
     }
 
@@ -113,7 +119,7 @@ public final class Transport implements Network {
 
     @Override
     public void send(NodeId destination, Frame frame) {
-        Peer peer = findPeer(destination);
+        Peer peer = findPeer(destination, frame.hasBlobTransfer());
         if (peer == null) {
             // Another site can name a node that this site's copy of the directory lacks.
             logWarning("dropped a frame to " + destination + ", which is not a peer in the directory");
@@ -134,7 +140,7 @@ public final class Transport implements Network {
         Stream<NodeId> siteNodes =
                 entries.keySet().stream().filter(id -> id.site().equals(self.site()));
         dialScheduler.setKeptPeers(Stream.concat(siteNodes, nodes.stream())
-                .map(this::findPeer)
+                .map(id -> findPeer(id, /* forBlobs= */ false))
                 .filter(Objects::nonNull)
                 .toList());
     }
@@ -144,13 +150,15 @@ public final class Transport implements Network {
         entries = newEntries;
         tls = newTls;
         long delayNanos = 0;
-        for (Peer peer : peers.values()) {
+        for (Peer peer : Stream.concat(peers.values().stream(), blobPeers.values().stream())
+                .toList()) {
             for (Connection connection : peer.listConnections()) {
                 loop.schedule(delayNanos, connection::closeIfRevoked);
                 delayNanos += REVOCATION_INTERVAL_NANOS;
             }
         }
         peers.keySet().retainAll(entries.keySet());
+        blobPeers.keySet().retainAll(entries.keySet());
         addressCache.retainHosts(entries.values().stream()
                 .map(entry -> entry.address().getHostString())
                 .collect(toSet()));
@@ -165,18 +173,19 @@ public final class Transport implements Network {
 
     /** Returns null for this node itself and for one that is not in the directory. */
     @Nullable
-    Peer findPeer(NodeId id) {
-        Peer peer = peers.get(id);
+    Peer findPeer(NodeId id, boolean forBlobs) {
+        Map<NodeId, Peer> table = forBlobs ? blobPeers : peers;
+        Peer peer = table.get(id);
         if (peer == null && !id.equals(self) && entries.containsKey(id)) {
-            peer = new Peer(self, id, loop);
-            peers.put(id, peer);
+            peer = new Peer(self, id, loop, forBlobs);
+            table.put(id, peer);
         }
         return peer;
     }
 
     /** Returns the peer that a completed handshake names, if the current directory and authorities admit it. */
     Peer authorizePeer(NodeId id, SslHandler handshake) throws SSLException, CertificateException {
-        Peer peer = findPeer(id);
+        Peer peer = findPeer(id, PeerTls.isForBlobs(handshake));
         if (peer == null) {
             throw new CertificateException(id + " is not a peer in the directory");
         }
@@ -201,7 +210,7 @@ public final class Transport implements Network {
     void onConnected(Peer peer, Connection connection) {
         peer.addConnection(connection);
         if (connection.isDialed()) {
-            dialScheduler.onDialEnded(peer);
+            getDialScheduler(peer).onDialEnded(peer);
         } else if (connection.getChannel().remoteAddress() instanceof InetSocketAddress source) {
             addressCache.recordSourceAddress(
                     Objects.requireNonNull(entries.get(peer.getId())).address().getHostString(), source.getAddress());
@@ -210,14 +219,14 @@ public final class Transport implements Network {
 
     void onDisconnected(Peer peer, Connection connection) {
         peer.removeConnection(connection);
-        dialScheduler.onDisconnected(peer);
+        getDialScheduler(peer).onDisconnected(peer);
     }
 
     void onDialFailed(Peer peer) {
         if (!peer.isConnected()) {
             peer.discardFrames();
         }
-        dialScheduler.onDialEnded(peer);
+        getDialScheduler(peer).onDialEnded(peer);
     }
 
     void logWarning(String message) {
@@ -236,13 +245,17 @@ public final class Transport implements Network {
             return;
         }
         if (!peer.isConnected()) {
-            dialScheduler.requestDial(peer);
+            getDialScheduler(peer).requestDial(peer);
             return;
         }
         if (unflushedPeers.isEmpty()) {
             loop.execute(this::flushPeers);
         }
         unflushedPeers.add(peer);
+    }
+
+    private DialScheduler getDialScheduler(Peer peer) {
+        return peer.isForBlobs() ? blobDialScheduler : dialScheduler;
     }
 
     private void flushPeers() {
@@ -282,7 +295,7 @@ public final class Transport implements Network {
                 .connect(address);
         var _ = connecting.addListener(_ -> loop.runTask(() -> {
             if (connecting.channel().isActive()) {
-                dialScheduler.onHandshakeStarted(peer);
+                getDialScheduler(peer).onHandshakeStarted(peer);
                 new Connection(this, connecting.channel(), tls, peer);
             } else {
                 onDialFailed(peer);

@@ -23,6 +23,7 @@ import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskState;
+import io.edgebid.node.blob.Chunks;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,6 +114,7 @@ final class FrameRules {
             entry(".after_id", new TextLimit(16 << 10, false)),
             entry("Checkpoint.state", new TextLimit(Checkpoints.MAX_INLINE_BYTES, false)),
             entry("BlobReference.sha256", new TextLimit(32, false)),
+            entry("BlobChunk.data", new TextLimit(Chunks.CHUNK_BYTES, false)),
             entry("Frame.replication", new TextLimit(Integer.MAX_VALUE, false)));
 
     /** For a list that no row stores, and that costs time and memory in proportion to its frame. */
@@ -133,7 +135,9 @@ final class FrameRules {
             entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),
             entry(".locations", 16),
             entry("FailureLocation.slots", 32),
+            entry(".source_nodes", 16),
             entry(".announcements", FRAME_BOUNDED),
+            entry(".blobs", FRAME_BOUNDED),
             entry("_hold_ids", FRAME_BOUNDED),
             entry(".departures", FRAME_BOUNDED),
             entry(".blocked_tasks", FRAME_BOUNDED),

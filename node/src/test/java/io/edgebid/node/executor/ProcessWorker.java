@@ -2,15 +2,18 @@ package io.edgebid.node.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
+import io.edgebid.core.worker.BlobStore;
 import io.edgebid.core.worker.ExecutionListener;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.config.ProcessExecutorConfig;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /** A worker that runs real processes, with the test as its leader. */
@@ -45,7 +49,7 @@ final class ProcessWorker implements AutoCloseable {
                 List.of(nodeDirectory),
                 HOST,
                 loop);
-        worker = new Worker(1, executor, new ExecutionListener() {}, reports::add);
+        worker = new Worker(1, executor, new UnusedBlobStore(), new ExecutionListener() {}, reports::add);
         loop.execute(this::stepWorker);
     }
 
@@ -100,6 +104,19 @@ final class ProcessWorker implements AutoCloseable {
                         .setWorkerLeaseNanos(Timing.fromMillis(600_000))
                         .build(),
                 loop.nanoTime()));
+    }
+
+    /** No command accepts blobs. */
+    private static final class UnusedBlobStore implements BlobStore {
+        @Override
+        public void storeState(ByteString state, ObjLongConsumer<BlobReference> onStored) {
+            throw new AssertionError("the worker stored a blob");
+        }
+
+        @Override
+        public void loadState(BlobReference blob, ObjLongConsumer<ByteString> onLoaded) {
+            throw new AssertionError("the worker loaded a blob");
+        }
     }
 
     final class Task {

@@ -19,7 +19,7 @@ class TaskOutputTest {
         readReports("edgebid:checkpoint " + largest + "\nedgebid:checkpoint x" + largest + "\nedgebid:checkpoint torn");
 
         assertThat(output.getState().toStringUtf8()).isEqualTo(largest);
-        assertThat(log.getFirst()).contains("1 to 1048576 bytes");
+        assertThat(log.getFirst()).isEqualTo(Checkpoints.TOO_LARGE_ERROR);
         assertThat(output.getCheckpointError()).contains("no line terminator");
     }
 

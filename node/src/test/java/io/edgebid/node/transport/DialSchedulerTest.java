@@ -79,6 +79,6 @@ class DialSchedulerTest {
     }
 
     private Peer createPeer(String site) {
-        return new Peer(new NodeId("local", 0), new NodeId(site, 1), loop);
+        return new Peer(new NodeId("local", 0), new NodeId(site, 1), loop, /* forBlobs= */ false);
     }
 }

@@ -59,8 +59,8 @@ class PeerRejectionTest {
                 .setRelayed(RelayedEnvelope.newBuilder().setSite("c"))
                 .build();
         return Stream.of(
-                arguments("may send only envelopes, got REPLICATION", encodeMessage(createReplication(8))),
-                arguments("may send only envelopes, got RELAYED", encodeMessage(relayed)),
+                arguments("may send only envelopes and blobs, got REPLICATION", encodeMessage(createReplication(8))),
+                arguments("may send only envelopes and blobs, got RELAYED", encodeMessage(relayed)),
                 arguments("malformed frame", encodeMessage(3, new byte[] {10, 100, 1})),
                 arguments("at most 4194304 bytes, got 4194305", encodeMessage((4 << 20) + 1, new byte[0])),
                 arguments("at most 4194304 bytes, got 4294967295", encodeMessage(-1, new byte[0])));

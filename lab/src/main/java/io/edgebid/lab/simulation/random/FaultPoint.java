@@ -42,6 +42,11 @@ enum FaultPoint {
     WORKER_START,
     WORKER_STOP,
     WORKER_RENEWAL,
+    BLOB_REQUEST,
+    BLOB_CHUNK,
+    BLOB_STORE,
+    BLOB_STORE_RESULT,
+    BLOB_DELETION,
     RAFT_APPEND,
     RAFT_MEMBERSHIP_CHANGE,
     RAFT_APPEND_RESPONSE,
@@ -78,6 +83,9 @@ enum FaultPoint {
             case REQUEST -> List.of(FORWARDED_REQUEST);
             case REPLY -> List.of(FORWARDED_REPLY);
             case LEADER_NOTICE -> List.of(LEADER_NOTICE);
+            case BLOB_TRANSFER -> List.of(frame.getBlobTransfer().hasChunk() ? BLOB_CHUNK : BLOB_REQUEST);
+            case BLOB_COMMAND -> List.of(frame.getBlobCommand().hasStore() ? BLOB_STORE : BLOB_DELETION);
+            case BLOB_REPORT -> List.of(frame.getBlobReport().hasStoreResult() ? BLOB_STORE_RESULT : BLOB_DELETION);
         };
     }
 

@@ -1,0 +1,233 @@
+package io.edgebid.core.checkpoint;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Output;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlobCommand;
+import io.edgebid.core.proto.BlobDeletion;
+import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.StoreBlob;
+import io.edgebid.core.proto.StoreBlobResult;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Has the site's voters copy blobs to their disks, a few at a time, and tells nodes which blobs they may delete. Nothing
+ * here is durable: whoever names a blob repeats its message until it has taken effect.
+ */
+public final class BlobReplicator {
+    private static final int REQUIRED_DISK_COUNT = 2;
+    private static final int MAX_COPY_COUNT = 16;
+    /** Leaves room for the others while one source is unreachable. */
+    private static final int MAX_COPY_COUNT_PER_SOURCE = 8;
+
+    private static final long RESEND_INTERVAL = Timing.fromMillis(200);
+    /** A backup of a voter is whole only if the voter has each blob before its record, so the last one gets this long. */
+    private static final long LAST_VOTER_TIMEOUT = Timing.fromMillis(1000);
+    /** A message that is still needed is repeated every second or sooner. */
+    private static final long REQUEST_TIMEOUT = Timing.fromMillis(3000);
+
+    /** The nodes of one site that have a blob. */
+    record Source(String site, List<Integer> nodes) {}
+
+    /**
+     * Of the waiting requests with one key, only the latest is served, in the turn of the first. So under overload each
+     * task stores fewer checkpoints, and none starves.
+     *
+     * @param id names the task within {@code site}
+     * @param urgent a task runs nowhere until the blob is stored
+     */
+    record RequestKey(String site, String id, boolean urgent) {}
+
+    private record Request(BlobReference blob, Source source, Runnable onStored, long nanos) {}
+
+    private static final class Copy {
+        final long id;
+        final Set<Integer> holders = new TreeSet<>();
+        Request request;
+        long sentNanos;
+        long durableNanos = Timing.NEVER;
+
+        Copy(long id, Request request) {
+            this.id = id;
+            this.request = request;
+        }
+    }
+
+    private final LeaderContext context;
+    private final Quorum quorum;
+    private final WorkerLeases workers;
+    private final Map<RequestKey, Request> urgentRequests = new LinkedHashMap<>();
+    private final Map<RequestKey, Request> periodicRequests = new LinkedHashMap<>();
+    private final Map<RequestKey, Copy> copies = new LinkedHashMap<>();
+    private final List<Output.NodeFrame> frames = new ArrayList<>();
+    private boolean startDue;
+
+    public BlobReplicator(LeaderContext context, Quorum quorum, WorkerLeases workers) {
+        this.context = context;
+        this.quorum = quorum;
+        this.workers = workers;
+    }
+
+    /** Runs {@code onStored} once a record may name the blob, or never. That record must be written inside the call. */
+    void storeBlob(RequestKey key, BlobReference blob, Source source, Runnable onStored) {
+        Request request = new Request(blob, source, onStored, context.getNowNanos());
+        Copy copy = copies.get(key);
+        if (copy != null && copy.request.blob().equals(blob)) {
+            copy.request = request;
+        } else {
+            (key.urgent() ? urgentRequests : periodicRequests).put(key, request);
+            startDue = true;
+        }
+    }
+
+    public void handleResult(int node, StoreBlobResult result) {
+        copies.entrySet().stream()
+                .filter(entry -> entry.getValue().id == result.getCopyId())
+                .findFirst()
+                .ifPresent(entry -> recordResult(entry.getKey(), entry.getValue(), node, result.getStored()));
+    }
+
+    /** The grant leaves once every earlier record has committed, so no committed row can still name these blobs. */
+    public void handleDeletionRequest(int node, BlobDeletion request) {
+        Set<BlobReference> expected = new HashSet<>();
+        copies.values().forEach(copy -> expected.add(copy.request.blob()));
+        Stream.concat(urgentRequests.values().stream(), periodicRequests.values().stream())
+                .forEach(waiting -> expected.add(waiting.blob()));
+        List<BlobReference> unused = request.getBlobsList().stream()
+                .filter(blob -> !expected.contains(blob)
+                        && !context.getLedger().viewBlobs().contains(blob))
+                .toList();
+        if (!unused.isEmpty()) {
+            // A deposed leader would not know the records of its successor.
+            context.requireLeadership();
+            context.sendToNode(
+                    node,
+                    Frame.newBuilder()
+                            .setBlobCommand(BlobCommand.newBuilder()
+                                    .setDeletionGrant(
+                                            request.toBuilder().clearBlobs().addAllBlobs(unused))));
+        }
+    }
+
+    /** Repeats lost commands and ends the waits for a last voter. Runs {@code afterEach} after each copy. */
+    public void tick(Runnable afterEach) {
+        if (copies.isEmpty()) {
+            return;
+        }
+        new LinkedHashMap<>(copies).forEach((key, copy) -> {
+            if (!finishIfStored(key, copy) && context.getAge(copy.sentNanos) >= RESEND_INTERVAL) {
+                instructVoters(copy);
+            }
+            afterEach.run();
+        });
+    }
+
+    /** Starts the copies that have room. Called after each batch of inputs. */
+    public void startCopies() {
+        if (startDue) {
+            startDue = false;
+            startCopies(urgentRequests);
+            startCopies(periodicRequests);
+        }
+    }
+
+    /** Moves the commands so far, which wait for no commit, to {@code output}. */
+    public void drainFrames(List<Output.NodeFrame> output) {
+        if (!frames.isEmpty()) {
+            output.addAll(frames);
+            frames.clear();
+        }
+    }
+
+    private void startCopies(Map<RequestKey, Request> requests) {
+        Iterator<Map.Entry<RequestKey, Request>> iterator = requests.entrySet().iterator();
+        while (copies.size() < MAX_COPY_COUNT && iterator.hasNext()) {
+            Map.Entry<RequestKey, Request> entry = iterator.next();
+            Request request = entry.getValue();
+            if (context.getAge(request.nanos()) > REQUEST_TIMEOUT) {
+                iterator.remove();
+            } else if (!copies.containsKey(entry.getKey()) && hasRoomFor(request.source())) {
+                Copy copy = new Copy(context.generateId(), request);
+                copies.put(entry.getKey(), copy);
+                iterator.remove();
+                instructVoters(copy);
+            }
+        }
+    }
+
+    private boolean hasRoomFor(Source source) {
+        return copies.values().stream()
+                        .filter(copy -> copy.request.source().equals(source))
+                        .count()
+                < MAX_COPY_COUNT_PER_SOURCE;
+    }
+
+    private void recordResult(RequestKey key, Copy copy, int node, boolean stored) {
+        if (!stored) {
+            if (copy.durableNanos == Timing.NEVER) {
+                removeCopy(key);
+            }
+        } else if (copy.holders.add(node)
+                && !finishIfStored(key, copy)
+                && copy.holders.size() == 1
+                && !context.isLocal(copy.request.source().site())) {
+            instructVoters(copy);
+        }
+    }
+
+    private boolean finishIfStored(RequestKey key, Copy copy) {
+        List<Integer> voters = quorum.getVoters();
+        long diskCount = voters.stream().filter(copy.holders::contains).count();
+        if (diskCount < Math.clamp(voters.size(), 1, REQUIRED_DISK_COUNT)) {
+            return false;
+        }
+        if (copy.durableNanos == Timing.NEVER) {
+            copy.durableNanos = context.getNowNanos();
+        }
+        if (context.getAge(copy.durableNanos) < LAST_VOTER_TIMEOUT
+                && voters.stream().anyMatch(voter -> !copy.holders.contains(voter) && workers.isReporting(voter))) {
+            return false;
+        }
+        removeCopy(key);
+        copy.request.onStored().run();
+        return true;
+    }
+
+    private void removeCopy(RequestKey key) {
+        copies.remove(key);
+        startDue = true;
+    }
+
+    /** A blob crosses the link between two sites once: this node fetches it, and the other voters from this node. */
+    private void instructVoters(Copy copy) {
+        copy.sentNanos = context.getNowNanos();
+        Source source = copy.request.source();
+        StoreBlob.Builder store = StoreBlob.newBuilder().setCopyId(copy.id).setBlob(copy.request.blob());
+        List<Integer> receivers = quorum.getVoters();
+        if (context.isLocal(source.site())) {
+            store.setSourceSite(source.site()).addAllSourceNodes(source.nodes()).addAllSourceNodes(copy.holders);
+        } else if (copy.holders.isEmpty()) {
+            store.setSourceSite(source.site()).addAllSourceNodes(source.nodes());
+            receivers = List.of(context.getNode().index());
+        } else {
+            store.setSourceSite(context.getSiteId()).addAllSourceNodes(copy.holders);
+        }
+        Frame frame = Frame.newBuilder()
+                .setBlobCommand(BlobCommand.newBuilder().setStore(store))
+                .build();
+        receivers.stream()
+                .filter(node -> !copy.holders.contains(node))
+                .forEach(node -> frames.add(new Output.NodeFrame(node, frame)));
+    }
+}

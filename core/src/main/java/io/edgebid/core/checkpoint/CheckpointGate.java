@@ -1,0 +1,142 @@
+package io.edgebid.core.checkpoint;
+
+import io.edgebid.core.checkpoint.BlobReplicator.RequestKey;
+import io.edgebid.core.checkpoint.BlobReplicator.Source;
+import io.edgebid.core.host.ExecutionSupervisor;
+import io.edgebid.core.host.Host;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.origin.Placements;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.Confirm;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.List;
+
+/**
+ * Passes on each message that can contain a checkpoint, but none that names a blob which this site has not stored. The
+ * report of a stop and a confirm wait for their blob. The status of a running task passes at once, and its blob follows.
+ */
+public final class CheckpointGate {
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final BlobReplicator replicator;
+    private final ExecutionSupervisor supervisor;
+    private final Host host;
+    private final MoveCoordinator moves;
+
+    public CheckpointGate(
+            LeaderContext context,
+            PeerTable peers,
+            BlobReplicator replicator,
+            ExecutionSupervisor supervisor,
+            Host host,
+            MoveCoordinator moves) {
+        this.context = context;
+        this.peers = peers;
+        this.replicator = replicator;
+        this.supervisor = supervisor;
+        this.host = host;
+        this.moves = moves;
+    }
+
+    public void handleWorkerReport(int node, WorkerReport report) {
+        for (ExecutionStatus status : report.getExecutionsList()) {
+            if (lacksBlob(status.getCheckpoint())) {
+                WorkerReport.Builder passed = report.toBuilder().clearExecutions();
+                report.getExecutionsList().forEach(each -> passExecutionStatus(node, each, passed));
+                supervisor.handleWorkerReport(node, passed.build());
+                return;
+            }
+        }
+        supervisor.handleWorkerReport(node, report);
+    }
+
+    public void handleStatus(String site, PlacementStatus status, boolean stale) {
+        if (context.isLocal(site) || !lacksBlob(status.getCheckpoint())) {
+            moves.handleStatus(site, status, stale);
+            return;
+        }
+        boolean stopped = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
+                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
+        boolean needed = needsBlob(site, status, stopped);
+        if (needed) {
+            replicator.storeBlob(
+                    new RequestKey(site, "status " + status.getAttempt().getId(), stopped),
+                    status.getCheckpoint().getBlob(),
+                    findSource(site),
+                    () -> moves.handleStatus(site, status, /* stale= */ true));
+        }
+        if (!needed || !stopped) {
+            moves.handleStatus(site, Checkpoints.removeBlob(status), stale);
+        }
+    }
+
+    public void handleConfirm(String origin, Confirm confirm) {
+        if (context.isLocal(origin) || !lacksBlob(confirm.getCheckpoint()) || !host.isNewConfirm(origin, confirm)) {
+            host.handleConfirm(origin, confirm);
+        } else if (context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)) {
+            replicator.storeBlob(
+                    new RequestKey(origin, "confirm " + confirm.getAttempt().getId(), /* urgent= */ true),
+                    confirm.getCheckpoint().getBlob(),
+                    findSource(origin),
+                    () -> host.handleConfirm(origin, confirm));
+        }
+    }
+
+    private void passExecutionStatus(int node, ExecutionStatus status, WorkerReport.Builder report) {
+        Checkpoint checkpoint = status.getCheckpoint();
+        if (!lacksBlob(checkpoint)) {
+            report.addExecutions(status);
+            return;
+        }
+        Reservation reservation = context.getLedger().getReservations().findByExecutionId(status.getExecutionId());
+        if (reservation != null
+                && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)) {
+            boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
+                    || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
+            replicator.storeBlob(
+                    new RequestKey(context.getSiteId(), "execution " + status.getExecutionId(), !running),
+                    checkpoint.getBlob(),
+                    new Source(context.getSiteId(), List.of(node)),
+                    () -> supervisor.handleStoredStatus(status, running));
+            if (!running) {
+                // The worker must stay until its blob is stored, and then says so again.
+                report.clearLeaseReleased();
+                return;
+            }
+        }
+        report.addExecutions(
+                status.toBuilder().setCheckpoint(checkpoint.toBuilder().clearBlob()));
+    }
+
+    /** A blob that a row names is stored, and stays so for as long as any does. */
+    private boolean lacksBlob(Checkpoint checkpoint) {
+        return checkpoint.hasBlob() && !context.getLedger().viewBlobs().contains(checkpoint.getBlob());
+    }
+
+    private boolean needsBlob(String site, PlacementStatus status, boolean stopped) {
+        TaskRecord task =
+                context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
+        return context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)
+                && task != null
+                && !TaskTable.hasEnded(task)
+                && Placements.matches(task.getPlacement(), site, status.getAttempt())
+                && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                && (stopped || Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint()));
+    }
+
+    private Source findSource(String site) {
+        return new Source(site, peers.getPeer(site).getVoters());
+    }
+}

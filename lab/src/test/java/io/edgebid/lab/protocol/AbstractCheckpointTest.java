@@ -1,0 +1,75 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.StateRecorder;
+import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
+import io.edgebid.node.executor.SimulatedStates;
+import java.util.List;
+
+/** A city whose tasks report their state periodically, and assertions on the state that they continue from. */
+abstract class AbstractCheckpointTest extends AbstractProtocolTest {
+    static final int WORKER = 3;
+
+    StateRecorder states;
+    int stateSize = Checkpoints.MAX_STATE_BYTES;
+
+    void startCity(CityFixture.Builder builder) {
+        city = builder.startCity();
+        states = new StateRecorder(city.getSimulation(), (_, _) -> stateSize);
+    }
+
+    /** Starts an origin and a host that run their tasks on machine {@link #WORKER}, and runs a task at the origin. */
+    void startTaskAtOrigin() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 4))
+                .addSite(createSiteWithOneWorker(HOST, 4)));
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
+        city.advanceMillis(6000);
+    }
+
+    /** Advances time until the task has started once more than it has now, and returns that execution. */
+    RecordedExecution awaitNextExecution(Runnable cause, double timeoutMillis) {
+        int count = states.listExecutions(TASK).size();
+        cause.run();
+        city.runUntil(() -> states.listExecutions(TASK).size() > count, timeoutMillis);
+        return states.listExecutions(TASK).getLast();
+    }
+
+    /** Asserts that each execution of the task started from the very bytes with which the previous one ended. */
+    void assertNoStateLost(String taskId) {
+        List<RecordedExecution> executions = states.listExecutions(taskId);
+        for (int index = 1; index < executions.size(); index++) {
+            ByteString expected = executions.get(index - 1).getLastState();
+            ByteString actual = executions.get(index).getInitialState();
+            assertThat(readResultCount(actual)).isPositive().isEqualTo(readResultCount(expected));
+            assertThat(actual.equals(expected)).as("equal bytes").isTrue();
+        }
+    }
+
+    /** Asserts that the last execution started from a state that the one before it had at most 10 s before its end. */
+    void assertAtMostTenSecondsLost(String taskId) {
+        List<RecordedExecution> executions = states.listExecutions(taskId);
+        RecordedExecution lost = executions.get(executions.size() - 2);
+        long oldestCount = readResultCount(lost.getStateAt(lost.getLastWorkNanos() - Timing.fromMillis(10_000)));
+        assertThat(oldestCount).isGreaterThan(readResultCount(lost.getInitialState()));
+        assertThat(readResultCount(executions.getLast().getInitialState())).isGreaterThanOrEqualTo(oldestCount);
+        assertThat(executions.getLast().getInitialState().size()).isEqualTo(stateSize);
+    }
+
+    static long readResultCount(ByteString state) {
+        return SimulatedStates.readResultCount(state).orElse(0);
+    }
+
+    static List<String> listBlobFiles(SimulatedNode node) {
+        return node.getDisk().listFiles().stream()
+                .filter(name -> name.startsWith("blob-"))
+                .toList();
+    }
+}

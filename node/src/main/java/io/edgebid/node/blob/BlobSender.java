@@ -1,0 +1,118 @@
+package io.edgebid.node.blob;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.FrameSender;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlobChunk;
+import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.BlobTransfer;
+import io.edgebid.node.platform.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the requested chunks in the order of their requests, at a limited rate. */
+final class BlobSender {
+    /** A further request gets no reply, and so is repeated. */
+    private static final int MAX_REQUEST_COUNT = 4096;
+    /** The oldest requests, whose blobs are in memory or being read. */
+    private static final int READ_AHEAD_COUNT = 4;
+    /** A timer that ran late is made up for, by at most this much. */
+    private static final long MAX_BURST_NANOS = Timing.fromMillis(2);
+
+    private record Key(NodeId receiver, BlobReference blob) {}
+
+    private static final class Upload {
+        int chunks;
+        boolean reading;
+
+        @Nullable
+        ByteString data;
+    }
+
+    private final EventLoop loop;
+    private final FrameSender sender;
+    private final LocalBlobs blobs;
+    private final double nanosPerByte;
+    private final SequencedMap<Key, Upload> uploads = new LinkedHashMap<>();
+    private long nextSendNanos;
+    private boolean wakeScheduled;
+
+    BlobSender(EventLoop loop, FrameSender sender, LocalBlobs blobs, int rateMbps) {
+        this.loop = loop;
+        this.sender = sender;
+        this.blobs = blobs;
+        this.nanosPerByte = 8_000.0 / rateMbps;
+    }
+
+    void handleRequest(NodeId receiver, BlobReference blob, int chunks) {
+        Key key = new Key(receiver, blob);
+        if (!blobs.touchBlob(blob)) {
+            sendPresence(key, false);
+        } else if (uploads.size() < MAX_REQUEST_COUNT || uploads.containsKey(key)) {
+            uploads.computeIfAbsent(key, _ -> new Upload()).chunks = chunks & Chunks.maskAll(blob);
+            sendPresence(key, true);
+            sendDueChunks();
+        }
+    }
+
+    private void sendDueChunks() {
+        long nowNanos = loop.nanoTime();
+        nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS);
+        while (!uploads.isEmpty() && nextSendNanos <= nowNanos) {
+            Map.Entry<Key, Upload> oldest = uploads.firstEntry();
+            Upload upload = oldest.getValue();
+            if (upload.chunks == 0) {
+                uploads.remove(oldest.getKey());
+            } else if (upload.data != null) {
+                sendChunk(oldest.getKey(), upload.data, Integer.numberOfTrailingZeros(upload.chunks));
+                upload.chunks &= upload.chunks - 1;
+            } else {
+                break;
+            }
+        }
+        uploads.entrySet().stream()
+                .limit(READ_AHEAD_COUNT)
+                .forEach(entry -> readBlob(entry.getKey(), entry.getValue()));
+        if (!uploads.isEmpty() && nextSendNanos > nowNanos && !wakeScheduled) {
+            wakeScheduled = true;
+            loop.schedule(nextSendNanos - nowNanos, () -> {
+                wakeScheduled = false;
+                sendDueChunks();
+            });
+        }
+    }
+
+    private void readBlob(Key key, Upload upload) {
+        if (upload.reading) {
+            return;
+        }
+        upload.reading = true;
+        blobs.readBlob(key.blob(), data -> {
+            upload.data = data;
+            if (data == null) {
+                uploads.remove(key, upload);
+                sendPresence(key, false);
+            }
+            sendDueChunks();
+        });
+    }
+
+    private void sendChunk(Key key, ByteString data, int index) {
+        int offset = index * Chunks.CHUNK_BYTES;
+        int size = Chunks.getSize(key.blob(), index);
+        nextSendNanos += (long) (size * nanosPerByte);
+        BlobChunk.Builder chunk = BlobChunk.newBuilder().setIndex(index).setData(data.substring(offset, offset + size));
+        sender.send(
+                key.receiver(),
+                Chunks.toFrame(key.blob(), BlobTransfer.newBuilder().setChunk(chunk)));
+    }
+
+    private void sendPresence(Key key, boolean present) {
+        sender.send(
+                key.receiver(),
+                Chunks.toFrame(key.blob(), BlobTransfer.newBuilder().setPresent(present)));
+    }
+}

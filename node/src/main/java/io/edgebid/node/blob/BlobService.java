@@ -1,0 +1,180 @@
+package io.edgebid.node.blob;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.FrameSender;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlobCommand;
+import io.edgebid.core.proto.BlobDeletion;
+import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.BlobTransfer;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.StoreBlob;
+import io.edgebid.core.proto.StoreBlobResult;
+import io.edgebid.core.worker.BlobStore;
+import io.edgebid.node.blob.BlobFetcher.Result;
+import io.edgebid.node.platform.Disk;
+import io.edgebid.node.platform.EventLoop;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one node's worker, its leader and other nodes. Without a blob it sends nothing and has no timer. */
+public final class BlobService implements BlobStore {
+    /** For each node. A site's three voters then send 300 MiB in 3 s (journal/large-checkpoints.md). */
+    public static final int DEFAULT_RATE_MBPS = 300;
+
+    private static final int IN_SITE_RATE_MBPS = 2000;
+    private static final long SCAN_INTERVAL = Timing.fromMillis(1000);
+    /** Another site or node may be about to fetch a blob that has just been replaced here. */
+    private static final long UNUSED_RETENTION = Timing.fromMillis(4000);
+
+    private static final int MAX_DELETION_COUNT = 16_384;
+
+    /** What the service needs to know about its node. */
+    public interface Owner {
+        /** Returns the blobs that the node's ledger names, or none unless it is a voter. */
+        Set<BlobReference> viewLedgerBlobs();
+
+        List<BlobReference> listWorkerBlobs();
+
+        List<Integer> listVoters();
+
+        /** Returns none for a site that is not in the directory. */
+        List<Integer> listNodes(String site);
+
+        void sendToLeader(BlobReport.Builder report);
+    }
+
+    private final NodeId self;
+    private final EventLoop loop;
+    private final FrameSender sender;
+    private final Owner owner;
+    private final LocalBlobs blobs;
+    private final BlobFetcher fetcher;
+    private final BlobRepairer repairer;
+    private final BlobSender inSiteSender;
+    private final BlobSender crossSiteSender;
+    private long scanNanos = Timing.NEVER;
+    private long deletionRequestNanos = Timing.NEVER;
+
+    /** {@code rateMbps} limits what this node sends to other sites. */
+    public BlobService(NodeId self, EventLoop loop, Disk disk, FrameSender sender, int rateMbps, Owner owner) {
+        this.self = self;
+        this.loop = loop;
+        this.sender = sender;
+        this.owner = owner;
+        this.blobs = new LocalBlobs(loop, disk);
+        this.fetcher = new BlobFetcher(self, loop, sender, blobs);
+        this.repairer = new BlobRepairer(
+                loop,
+                blobs,
+                fetcher,
+                () -> toNodeIds(self.site(), owner.listVoters()),
+                () -> toNodeIds(self.site(), owner.listNodes(self.site())),
+                blob -> owner.sendToLeader(BlobReport.newBuilder().setLost(blob)));
+        this.inSiteSender = new BlobSender(loop, sender, blobs, IN_SITE_RATE_MBPS);
+        this.crossSiteSender = new BlobSender(loop, sender, blobs, rateMbps);
+    }
+
+    /** Reads the names of the stored blobs, which blocks. */
+    public void start() {
+        blobs.recoverBlobs();
+    }
+
+    /** Returns whether the disk has all of {@code namedBlobs}. */
+    public boolean hasBlobs(Set<BlobReference> namedBlobs) {
+        return namedBlobs.stream().allMatch(blobs::containsBlob);
+    }
+
+    /** Called every 100 ms or so. */
+    public void tick() {
+        if (!fetcher.isIdle()) {
+            fetcher.tick();
+        }
+        long nowNanos = loop.nanoTime();
+        if (nowNanos - scanNanos >= SCAN_INTERVAL) {
+            scanNanos = nowNanos;
+            repairer.repairBlobs(owner.viewLedgerBlobs());
+            if (!blobs.isEmpty()) {
+                requestDeletion(nowNanos);
+            }
+        }
+    }
+
+    public void handleTransfer(NodeId peer, BlobTransfer transfer) {
+        BlobReference blob = transfer.getBlob();
+        switch (transfer.getBodyCase()) {
+            case REQUESTED_CHUNKS ->
+                (peer.site().equals(self.site()) ? inSiteSender : crossSiteSender)
+                        .handleRequest(peer, blob, transfer.getRequestedChunks());
+            case PRESENT -> fetcher.handlePresence(peer, blob, transfer.getPresent());
+            case CHUNK -> fetcher.handleChunk(peer, blob, transfer.getChunk());
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    public void handleCommand(NodeId leader, BlobCommand command) {
+        switch (command.getBodyCase()) {
+            case STORE -> storeBlob(leader, command.getStore());
+            case DELETION_GRANT -> {
+                BlobDeletion grant = command.getDeletionGrant();
+                // Any other reading may be of an earlier process's clock.
+                if (grant.getSentNanos() == deletionRequestNanos) {
+                    grant.getBlobsList().forEach(blob -> blobs.deleteIfUnusedSince(blob, grant.getSentNanos()));
+                }
+            }
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    @Override
+    public void storeState(ByteString state, ObjLongConsumer<BlobReference> onStored) {
+        blobs.storeBlob(state, blob -> onStored.accept(blob, loop.nanoTime()));
+    }
+
+    @Override
+    public void loadState(BlobReference blob, ObjLongConsumer<@Nullable ByteString> onLoaded) {
+        fetcher.fetchBlob(
+                blob,
+                toNodeIds(self.site(), owner.listVoters()),
+                onLoaded,
+                _ -> blobs.readBlob(blob, state -> onLoaded.accept(state, loop.nanoTime())));
+    }
+
+    private void storeBlob(NodeId leader, StoreBlob store) {
+        // The leader's directory may be newer.
+        List<Integer> knownNodes = owner.listNodes(store.getSourceSite());
+        List<NodeId> sources = toNodeIds(
+                store.getSourceSite(),
+                store.getSourceNodesList().stream().filter(knownNodes::contains).toList());
+        fetcher.fetchBlob(store.getBlob(), sources, store.getCopyId(), result -> {
+            StoreBlobResult.Builder reply =
+                    StoreBlobResult.newBuilder().setCopyId(store.getCopyId()).setStored(result == Result.STORED);
+            sender.send(
+                    leader,
+                    Frame.newBuilder()
+                            .setBlobReport(BlobReport.newBuilder().setStoreResult(reply))
+                            .build());
+        });
+    }
+
+    /** Only the leader knows that no record is about to name a blob. This node's own log, and so its backup, may lag. */
+    private void requestDeletion(long nowNanos) {
+        owner.listWorkerBlobs().forEach(blobs::touchBlob);
+        blobs.trimCache();
+        List<BlobReference> unused = blobs.listUnusedSince(nowNanos - UNUSED_RETENTION, MAX_DELETION_COUNT);
+        if (!unused.isEmpty()) {
+            deletionRequestNanos = nowNanos;
+            owner.sendToLeader(BlobReport.newBuilder()
+                    .setDeletionRequest(
+                            BlobDeletion.newBuilder().setSentNanos(nowNanos).addAllBlobs(unused)));
+        }
+    }
+
+    private static List<NodeId> toNodeIds(String site, List<Integer> indexes) {
+        return indexes.stream().map(index -> new NodeId(site, index)).toList();
+    }
+}
