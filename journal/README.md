@@ -55,6 +55,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Moving failing tasks, and quarantine](task-health.md)
 - [Task ids in paths](task-ids-in-paths.md)
 - [Task isolation](task-isolation.md)
+- [An allow-list for tasks](task-allow-list.md)
 - [Keeping bin/test near ten minutes on two cores](test-time.md)
 - [What `placed`, `cancelled` and `ready` mean](true-answers.md)
 - [Do the tests of the faults of 0.1.0 fail on 0.1.0?](outside-faults.md)

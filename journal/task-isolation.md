@@ -1,5 +1,7 @@
 # Task isolation
 
+[An allow-list](task-allow-list.md) has since replaced the hiding and searching that this entry describes.
+
 A task could read whatever the node's user could, except the node's own directories: a city's `secrets.json`, or another
 cluster's tokens. Under a root node it was root. Existing commands, their interpreters and their model files had to keep
 working without new settings. Only the chosen options were built.

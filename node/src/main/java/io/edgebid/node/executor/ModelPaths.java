@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,34 +40,24 @@ final class ModelPaths {
             List<String> command,
             Map<String, String> environment,
             @Nullable Path baseDirectory,
-            Collection<Path> untrustedDirectories)
-            throws IOException {
+            Collection<Path> untrustedDirectories) {
         this.baseDirectory = baseDirectory;
         this.untrustedDirectories = untrustedDirectories;
         this.searchPath = Stream.of(environment.getOrDefault("PATH", "").split(":", -1))
                 .filter(entry -> entry.contains("/"))
                 .flatMap(entry -> toPath(entry).stream())
                 .toList();
-        for (Path directory : searchPath) {
-            addInstallation(directory);
-        }
+        searchPath.forEach(this::addInstallation);
         // The packages of "pip install --user".
         addPath(USER_HOME.resolve(".local/lib"));
         List<String> words = command.stream().flatMap(this::splitWords).toList();
-        for (String word : words) {
-            for (Path program : findProgram(word).stream().toList()) {
-                addPath(program);
+        words.forEach(word -> findProgram(word).ifPresent(this::addPath));
+        words.forEach(this::addNamedPath);
+        environment.forEach((name, value) -> {
+            if (!name.equals("PATH") && !name.equals("HOME")) {
+                splitWords(value).forEach(this::addNamedPath);
             }
-        }
-        Stream<String> values = environment.keySet().stream()
-                .filter(name -> !name.equals("PATH") && !name.equals("HOME"))
-                .map(environment::get);
-        for (String word :
-                Stream.concat(words.stream(), values.flatMap(this::splitWords)).toList()) {
-            for (Path path : findNamedPath(word).stream().toList()) {
-                addPath(path).ifPresent(namedPaths::add);
-            }
-        }
+        });
     }
 
     Set<ResolvedPath> getPaths() {
@@ -84,7 +73,7 @@ final class ModelPaths {
         return (name.contains("/")
                         ? toPath(name).stream()
                         : searchPath.stream().map(directory -> directory.resolve(name)))
-                .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
+                .filter(ModelPaths::isProgram)
                 .findFirst();
     }
 
@@ -108,36 +97,32 @@ final class ModelPaths {
                 : Optional.ofNullable(baseDirectory).map(base -> base.resolve(word));
     }
 
+    private void addNamedPath(String word) {
+        findNamedPath(word).flatMap(this::addPath).ifPresent(namedPaths::add);
+    }
+
     /** Also adds what is needed to run {@code path}. Returns its real path if it was added, now or earlier. */
-    private Optional<Path> addPath(Path path) throws IOException {
-        Optional<ResolvedPath> resolved =
-                ResolvedPath.resolve(path, untrustedDirectories).filter(result -> Files.exists(result.realPath()));
-        if (resolved.isPresent() && paths.add(resolved.get())) {
-            Path realPath = resolved.get().realPath();
-            if (Files.isDirectory(realPath)) {
-                for (Path directory : readPaths(realPath.resolve("pyvenv.cfg"), BASE_INTERPRETER_DIRECTORY)) {
-                    addInstallation(directory);
-                    addPath(realPath.resolve("bin/python"));
-                }
-            } else {
-                for (Path interpreter : readPaths(realPath, SHEBANG)) {
-                    addPath(interpreter);
-                }
-                for (Path file : Stream.concat(Stream.of(realPath), resolved.get().targetsByLink().keySet().stream())
-                        .toList()) {
-                    if (isProgramDirectory(file.resolveSibling(""))
-                            && Files.isExecutable(file)
-                            && Files.isRegularFile(file)) {
-                        addInstallation(file.resolveSibling(""));
-                    }
-                }
-            }
+    private Optional<Path> addPath(Path path) {
+        Optional<ResolvedPath> result = ResolvedPath.resolve(path, untrustedDirectories);
+        if (result.isEmpty() || !Files.exists(result.get().realPath())) {
+            return Optional.empty();
         }
-        return resolved.map(ResolvedPath::realPath);
+        Path realPath = result.get().realPath();
+        if (paths.add(result.get())) {
+            readPath(realPath, SHEBANG).ifPresent(this::addPath);
+            readPath(realPath.resolve("pyvenv.cfg"), BASE_INTERPRETER_DIRECTORY).ifPresent(directory -> {
+                addInstallation(directory);
+                addPath(realPath.resolve("bin/python"));
+            });
+            Stream.concat(Stream.of(realPath), result.get().targetsByLink().keySet().stream())
+                    .filter(file -> isProgram(file) && isProgramDirectory(file.resolveSibling("")))
+                    .forEach(file -> addInstallation(file.resolveSibling("")));
+        }
+        return Optional.of(realPath);
     }
 
     /** Adds a directory of programs, and the prefix that has their libraries unless it also holds unrelated files. */
-    private void addInstallation(Path directory) throws IOException {
+    private void addInstallation(Path directory) {
         Path prefix = directory.resolveSibling("");
         if (addPath(directory).isPresent() && isProgramDirectory(directory)) {
             boolean general = prefix.getNameCount() <= 1
@@ -153,17 +138,21 @@ final class ModelPaths {
     }
 
     /** Returns the first path that {@code pattern} captures in the beginning of {@code file}, if any. */
-    private List<Path> readPaths(Path file, Pattern pattern) {
+    private Optional<Path> readPath(Path file, Pattern pattern) {
         if (ResolvedPath.isWithin(file, untrustedDirectories) || !Files.isRegularFile(file)) {
-            return List.of();
+            return Optional.empty();
         }
         try (InputStream input = Files.newInputStream(file)) {
-            Matcher match = pattern.matcher(new String(input.readNBytes(MAX_HEADER_BYTES), UTF_8));
-            return match.find() ? List.of(Path.of(match.group(1))) : List.of();
+            String header = new String(input.readNBytes(MAX_HEADER_BYTES), UTF_8);
+            return pattern.matcher(header).results().findFirst().map(match -> Path.of(match.group(1)));
         } catch (IOException _) {
             // A binary need not be readable.
-            return List.of();
+            return Optional.empty();
         }
+    }
+
+    private static boolean isProgram(Path file) {
+        return Files.isRegularFile(file) && Files.isExecutable(file);
     }
 
     private static boolean isProgramDirectory(Path directory) {

@@ -78,10 +78,8 @@ final class MountPlan {
                 excludeHiddenDirectories(path, kind);
             }
             String name = path.toString();
-            if (!kindsByPath.containsKey(path.resolveSibling("")) && !isBind(outer)) {
-                // Otherwise bubblewrap creates the parents with mode 0700.
-                options.addAll(List.of("--dir", path.resolveSibling("").toString()));
-            }
+            // Otherwise bubblewrap creates the parents with mode 0700.
+            options.addAll(List.of("--dir", path.resolveSibling("").toString()));
             options.addAll(
                     switch (findKind(path)) {
                         case READ_ONLY -> List.of("--ro-bind-try", name, name);

@@ -1,9 +1,6 @@
 package io.edgebid.node.executor;
 
-import static java.util.stream.Collectors.joining;
-
 import java.io.DataInputStream;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,10 +81,6 @@ final class Namespaces {
 
     /** Returns a command for a small JVM that leaves its standard output to {@code mainClass}. */
     static List<String> createJavaCommand(Class<?> mainClass, List<String> arguments) {
-        // A task starts in another directory.
-        String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(joining(File.pathSeparator));
         return joinWords(
                 List.of(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -99,7 +92,7 @@ final class Namespaces {
                         "-XX:+DisplayVMOutputToStderr",
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
-                        classPath,
+                        System.getProperty("java.class.path"),
                         mainClass.getName()),
                 arguments);
     }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /** Tracks the directories that no task may see, also after they are renamed or replaced. */
 final class PrivatePaths implements AutoCloseable {
-    private final List<Path> configuredPaths;
+    private final List<Path> configuredPaths = new ArrayList<>();
     /** A path stays here while it is missing, since its replacement may appear at any time. */
     private final Set<Path> realPaths = new HashSet<>();
     /** A descriptor follows its directory through renames. */
@@ -23,8 +24,8 @@ final class PrivatePaths implements AutoCloseable {
     private final Map<Path, Optional<Object>> fileKeysByMountPoint = new HashMap<>();
 
     /** A file stands for its whole directory, since a mount over a file is lost when the file is replaced. */
-    PrivatePaths(List<Path> configuredPaths) {
-        this.configuredPaths = configuredPaths;
+    synchronized void addPath(Path path) {
+        configuredPaths.add(path);
     }
 
     /** Returns the real paths of the current directories, and of former ones that still exist. */

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.StreamSupport;
 
 /**
  * A path with its symbolic links resolved.
@@ -21,7 +22,7 @@ record ResolvedPath(Path realPath, Map<Path, Path> targetsByLink) {
     private static final int MAX_LINK_COUNT = 40;
 
     /** Returns nothing if the absolute {@code path} has a loop, or a link within {@code untrustedDirectories}. */
-    static Optional<ResolvedPath> resolve(Path path, Collection<Path> untrustedDirectories) throws IOException {
+    static Optional<ResolvedPath> resolve(Path path, Collection<Path> untrustedDirectories) {
         Map<Path, Path> targetsByLink = new LinkedHashMap<>();
         Deque<Path> names = new ArrayDeque<>();
         path.forEach(names::add);
@@ -33,12 +34,18 @@ record ResolvedPath(Path realPath, Map<Path, Path> targetsByLink) {
             } else if (++linkCount > MAX_LINK_COUNT || isWithin(next, untrustedDirectories)) {
                 return Optional.empty();
             } else {
-                Path target = Files.readSymbolicLink(next);
-                targetsByLink.put(next, target);
-                for (int index = target.getNameCount() - 1; index >= 0; index--) {
-                    names.push(target.getName(index));
+                try {
+                    Path target = Files.readSymbolicLink(next);
+                    targetsByLink.put(next, target);
+                    StreamSupport.stream(target.spliterator(), false)
+                            .toList()
+                            .reversed()
+                            .forEach(names::push);
+                    current = target.isAbsolute() ? Path.of("/") : current;
+                } catch (IOException _) {
+                    // It was just replaced.
+                    names.push(next.getFileName());
                 }
-                current = target.isAbsolute() ? Path.of("/") : current;
             }
         }
         return Optional.of(new ResolvedPath(current, targetsByLink));

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -28,9 +27,8 @@ final class TaskFileSystem implements AutoCloseable {
     private static final Map<String, String> SYSTEM_GLOBS = Map.of(
             "/", "{usr,bin,sbin,lib,lib32,lib64,sys}",
             "/etc",
-                    "{ld.so.*,alternatives,os-release,passwd,group,hosts,host.conf,gai.conf,resolv.conf,nsswitch.conf,services,"
-                            + "protocols,localtime,timezone,ca-certificates,crypto-policies,mime.types,fonts,java*,python*,"
-                            + "OpenCL,vulkan,glvnd,nv*}",
+                    "{ld.so.cache,alternatives,os-release,passwd,group,hosts,gai.conf,resolv.conf,nsswitch.conf,services,"
+                            + "protocols,localtime,ca-certificates,crypto-policies,mime.types,fonts,java*,OpenCL,vulkan,glvnd,nv*}",
             "/etc/ssl", "{certs,cert.pem,openssl.cnf}",
             "/etc/pki", "{ca-trust,java}",
             "/etc/pki/tls", "{certs,cert.pem,openssl.cnf}",
@@ -47,7 +45,7 @@ final class TaskFileSystem implements AutoCloseable {
     private static final Set<Path> IGNORED_PATHS = Set.of(ROOT, Path.of("/etc"));
 
     private final Path configDirectory;
-    private final PrivatePaths privatePaths;
+    private final PrivatePaths privatePaths = new PrivatePaths();
     private final @Nullable OwnerMapper ownerMapper = TaskUser.isSeparate() ? new OwnerMapper() : null;
     private final List<Path> writablePaths = new ArrayList<>();
     /** Where a task starts and its relative paths begin, unless that is its /tmp. */
@@ -58,13 +56,16 @@ final class TaskFileSystem implements AutoCloseable {
         this.configDirectory = configDirectory.toAbsolutePath();
         String base = config.workingDirectory() != null ? config.workingDirectory() : config.privateDirectory();
         this.baseDirectory = base == null ? null : resolvePath(base);
-        List<Path> secretDirectories = config.models().values().stream()
-                .map(Model::secretDirectory)
-                .filter(Objects::nonNull)
-                .map(this::resolvePath)
-                .toList();
-        this.privatePaths = new PrivatePaths(
-                Stream.concat(nodePaths.stream(), secretDirectories.stream()).toList());
+        nodePaths.forEach(privatePaths::addPath);
+        Set<Path> nodeDirectories = privatePaths.listDirectories();
+        for (Model model : config.models().values()) {
+            if (model.secretDirectory() != null) {
+                Path directory = resolvePath(model.secretDirectory());
+                boolean valid = Files.isDirectory(directory) && !nodeDirectories.contains(directory.toRealPath());
+                checkSetting(valid, "secret_directory must be a directory without the node's own files", directory);
+                privatePaths.addPath(directory);
+            }
+        }
         if (config.workingDirectory() != null && !ROOT.equals(baseDirectory)) {
             Path directory = resolvePath(config.workingDirectory());
             checkSetting(Files.isDirectory(directory), "working_directory is not a directory", directory);
@@ -74,15 +75,6 @@ final class TaskFileSystem implements AutoCloseable {
             Path path = resolvePath(name);
             checkSetting(Files.exists(path) && !path.equals(ROOT), "shared_paths must exist and cannot be /", path);
             writablePaths.add(path);
-        }
-        try (PrivatePaths nodeFiles = new PrivatePaths(nodePaths)) {
-            for (Path directory : secretDirectories) {
-                checkSetting(
-                        Files.isDirectory(directory)
-                                && !nodeFiles.listDirectories().contains(directory.toRealPath()),
-                        "secret_directory must be a directory without the node's own files",
-                        directory);
-            }
         }
         for (Path path : writablePaths) {
             checkVisible(path.toRealPath().toString());
@@ -142,11 +134,10 @@ final class TaskFileSystem implements AutoCloseable {
     }
 
     /** Returns their real paths. An entry that lies in another, or has a link in another, gets no mount: a task can change it. */
-    private SortedSet<Path> addWritablePaths(MountPlan plan) throws IOException {
-        List<ResolvedPath> shares = new ArrayList<>();
-        for (Path path : writablePaths) {
-            ResolvedPath.resolve(path, List.of(PROC)).ifPresent(shares::add);
-        }
+    private SortedSet<Path> addWritablePaths(MountPlan plan) {
+        List<ResolvedPath> shares = writablePaths.stream()
+                .flatMap(path -> ResolvedPath.resolve(path, List.of(PROC)).stream())
+                .toList();
         List<Path> realPaths = shares.stream().map(ResolvedPath::realPath).toList();
         SortedSet<Path> mountedPaths = new TreeSet<>();
         for (ResolvedPath share : shares) {
@@ -166,18 +157,21 @@ final class TaskFileSystem implements AutoCloseable {
     private static List<Path> addSystemPaths(MountPlan plan, List<Path> untrusted) throws IOException {
         plan.addPath(new ResolvedPath(PROC, Map.of()), Kind.PROC);
         plan.addPath(new ResolvedPath(DEV, Map.of()), Kind.WRITABLE);
-        for (Path path :
-                PRIVATE_DIRECTORIES.stream().map(Path::of).filter(Files::exists).toList()) {
-            resolveOutside(path, untrusted).ifPresent(resolved -> plan.addPath(resolved, Kind.PRIVATE));
+        PRIVATE_DIRECTORIES.stream()
+                .flatMap(name -> resolveOutside(Path.of(name), untrusted).stream())
+                .filter(path -> Files.exists(path.realPath()))
+                .forEach(path -> plan.addPath(path, Kind.PRIVATE));
+        List<ResolvedPath> paths = new ArrayList<>();
+        for (Map.Entry<String, String> globs : SYSTEM_GLOBS.entrySet()) {
+            Path directory = Path.of(globs.getKey());
+            if (Files.isReadable(directory)) {
+                try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, globs.getValue())) {
+                    entries.forEach(entry -> resolveOutside(entry, untrusted).ifPresent(paths::add));
+                }
+            }
         }
-        List<Path> realPaths = new ArrayList<>();
-        for (Path path : listSystemPaths()) {
-            resolveOutside(path, untrusted).ifPresent(resolved -> {
-                plan.addPath(resolved, Kind.READ_ONLY);
-                realPaths.add(resolved.realPath());
-            });
-        }
-        return realPaths;
+        paths.forEach(path -> plan.addPath(path, Kind.READ_ONLY));
+        return paths.stream().map(ResolvedPath::realPath).toList();
     }
 
     private static Map<String, String> addSearchPath(Map<String, String> environment) {
@@ -186,22 +180,9 @@ final class TaskFileSystem implements AutoCloseable {
         return variables;
     }
 
-    private static Optional<ResolvedPath> resolveOutside(Path path, List<Path> directories) throws IOException {
+    private static Optional<ResolvedPath> resolveOutside(Path path, List<Path> directories) {
         return ResolvedPath.resolve(path, directories)
                 .filter(resolved -> !ResolvedPath.isWithin(resolved.realPath(), directories));
-    }
-
-    private static List<Path> listSystemPaths() throws IOException {
-        List<Path> paths = new ArrayList<>();
-        for (Map.Entry<String, String> globs : SYSTEM_GLOBS.entrySet()) {
-            Path directory = Path.of(globs.getKey());
-            if (Files.isReadable(directory)) {
-                try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, globs.getValue())) {
-                    entries.forEach(paths::add);
-                }
-            }
-        }
-        return paths;
     }
 
     private void checkCommand(Model model) throws IOException {
