@@ -26,17 +26,22 @@ in both directions. `ProcessIsolationTest` and `SecretReferencesTest`, run again
 
 bubblewrap cannot map owners, and `nobody` cannot write to root's `working_directory`. Leaving the task uid 0 without capabilities, or giving it
 `CAP_DAC_OVERRIDE`, would open disk devices and root's files in `/usr`. So ID-mapped mounts stay. A thread of the node enters the watchdog's mount
-namespace and attaches them, once per directory. That is why the code shrank only from 1,417 lines to LINES.
+namespace and attaches them, once per directory. That is why the code shrank only from 1,417 lines to 1,396.
 
 ## Start-up time
 
 From the start command to the task's first program, as root and as another user. Three alternating runs each, on 8 of 32 cores that other work also used
-(load average LOAD).
+(load average 35).
 
-TABLE
+| ms | Before, root | Now, root | Before, other user | Now, other user |
+|---|---|---|---|---|
+| One task, median of 11 | 21, 20, 22 | 42, 38, 32 | 16, 20, 16 | 31, 30, 27 |
+| 300 at once, median | 606, 647, 618 | 1,722, 1,618, 1,520 | 523, 556, 596 | 1,605, 1,463, 1,411 |
+| 300 at once, last | 1,225, 1,206, 1,148 | 2,825, 2,453, 2,398 | 1,025, 1,070, 1,053 | 2,560, 2,434, 2,125 |
+| The executor's own start | 1,467, 1,390, 1,604 | 1,233, 1,476, 1,157 | 1,533, 1,779, 1,402 | 1,207, 1,080, 1,010 |
 
-bubblewrap reads the mount table again for each bind mount. Alone, 300 at once took 23 ms of processor time each with the first list, 11 ms without its 24
-entries of `/etc`, and `unshare` 3 ms. Planning took 4 ms. Six rarely needed entries were then dropped. Mounting all of `/etc` would be cheaper, but the node's
+bubblewrap reads the mount table again for each bind mount. Alone, 300 at once took 23 ms of processor time each with the first list, 11 ms without its 22
+bind mounts of `/etc`, and `unshare` 3 ms. Planning took 4 ms. Dropping six rarely needed entries then took the last of 300 under root from 3,072 to 3,366 ms to the figures above. Mounting all of `/etc` would be cheaper, but the node's
 configuration is there. If these seconds come to matter, the resident helper is the next thing to measure.
 
 ## Rules
