@@ -40,8 +40,8 @@ From the start command to the task's first program, as root and as another user.
 | 300 at once, last | 1,225, 1,206, 1,148 | 2,825, 2,453, 2,398 | 1,025, 1,070, 1,053 | 2,560, 2,434, 2,125 |
 | The executor's own start | 1,467, 1,390, 1,604 | 1,233, 1,476, 1,157 | 1,533, 1,779, 1,402 | 1,207, 1,080, 1,010 |
 
-bubblewrap reads the mount table again for each bind mount. Alone, 300 at once took 23 ms of processor time each with the first list, 11 ms without its 22
-bind mounts of `/etc`, and `unshare` 3 ms. Planning took 4 ms. Dropping six rarely needed entries then took the last of 300 under root from 3,072 to 3,366 ms to the figures above. Mounting all of `/etc` would be cheaper, but the node's
+bubblewrap reads the mount table again for each bind mount. Alone, 300 at once took 23 ms of processor time each with the first list, 11 ms without its 23
+bind mounts of `/etc`, and `unshare` 3 ms. Planning took 4 ms. Dropping six rarely needed entries then took the last of 300 under root from 3,366, 3,304 and 3,072 ms to the figures above. Mounting all of `/etc` would be cheaper, but the node's
 configuration is there. If these seconds come to matter, the resident helper is the next thing to measure.
 
 ## Rules

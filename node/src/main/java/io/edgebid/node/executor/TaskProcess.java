@@ -240,7 +240,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
     /** Clients see a failure, and the API never returns a task's parameters. */
     private String formatLastLine() {
         String parameters = launch.assignment().getSpec().getParameters().strip();
-        String line = output.getLastLine();
+        String line = stopRequest.isDone() ? "" : output.getLastLine();
         String redacted = parameters.length() < MIN_SECRET_LENGTH ? line : line.replace(parameters, "{parameters}");
         return line.isEmpty()
                 ? ""
