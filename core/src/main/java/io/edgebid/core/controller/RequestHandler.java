@@ -43,18 +43,19 @@ final class RequestHandler {
         this.tasks = context.getLedger().getTasks();
     }
 
-    void handleRequest(RequestTable.Caller caller, ClientRequest request) {
-        long firstSentNanos = getFirstSentNanos(request);
+    void handleRequest(RequestTable.Caller caller, ClientRequest request, long firstSentNanos) {
         switch (request.getOperationCase()) {
             case SUBMIT ->
                 executePlacement(
                         caller,
                         request,
                         request.getSubmit().getSpec().getId(),
+                        firstSentNanos,
                         open -> submit(request, open, firstSentNanos));
             case OFFLOAD_TASK_ID ->
-                executeMove(caller, request, request.getOffloadTaskId(), MoveCause.MOVE_CAUSE_OFFLOAD);
-            case RECALL_TASK_ID -> executeMove(caller, request, request.getRecallTaskId(), MoveCause.MOVE_CAUSE_RECALL);
+                executeMove(caller, request, request.getOffloadTaskId(), MoveCause.MOVE_CAUSE_OFFLOAD, firstSentNanos);
+            case RECALL_TASK_ID ->
+                executeMove(caller, request, request.getRecallTaskId(), MoveCause.MOVE_CAUSE_RECALL, firstSentNanos);
             case DRAIN -> {
                 if (request.getDrain().hasDraining()) {
                     executeOnce(caller, request, open -> requests.answer(open, handleDrain(request.getDrain())));
@@ -99,15 +100,21 @@ final class RequestHandler {
         return open;
     }
 
-    private void executeMove(RequestTable.Caller caller, ClientRequest request, String taskId, MoveCause cause) {
-        executePlacement(caller, request, taskId, open -> moveTask(taskId, cause, open, getFirstSentNanos(request)));
+    private void executeMove(
+            RequestTable.Caller caller, ClientRequest request, String taskId, MoveCause cause, long firstSentNanos) {
+        executePlacement(
+                caller, request, taskId, firstSentNanos, open -> moveTask(taskId, cause, open, firstSentNanos));
     }
 
     private void executePlacement(
-            RequestTable.Caller caller, ClientRequest request, String taskId, Consumer<OpenRequest> operation) {
+            RequestTable.Caller caller,
+            ClientRequest request,
+            String taskId,
+            long firstSentNanos,
+            Consumer<OpenRequest> operation) {
         OpenRequest open = executeOnce(caller, request, operation);
         if (requests.isOpen(open)) {
-            components.requestTimer.startTimer(taskId, open, getFirstSentNanos(request));
+            components.requestTimer.startTimer(taskId, open, firstSentNanos);
         }
     }
 
@@ -219,10 +226,6 @@ final class RequestHandler {
         components.grantor.removeSite(siteId);
         components.host.removeSite(siteId);
         return views.describeSite();
-    }
-
-    private long getFirstSentNanos(ClientRequest request) {
-        return context.getNowNanos() - request.getAgeNanos();
     }
 
     private static ClientReply createInvalidReply(String detail) {

@@ -48,6 +48,7 @@ public final class SiteController {
     private final RequestHandler requestHandler;
     private final LeaderNotifier notifier;
     private final boolean restored;
+    private final RequestInbox inbox = new RequestInbox();
     private boolean started;
 
     /**
@@ -77,10 +78,9 @@ public final class SiteController {
         context.schedule(restored ? RESTORE_DELAY : WORKER_REPORT_DELAY, this::start);
     }
 
+    /** The request waits for an {@link #endBatch}, behind every other kind of input. */
     public void handleRequest(int node, ForwardedRequest forwarded, long nowNanos) {
-        advanceTime(nowNanos);
-        runWhenWorkersKnown(() -> requestHandler.handleRequest(
-                new RequestTable.Caller(node, forwarded.getCallId()), forwarded.getRequest()));
+        inbox.addRequest(new RequestTable.Caller(node, forwarded.getCallId()), forwarded.getRequest(), nowNanos);
     }
 
     public void handleEnvelope(String site, SiteEnvelope envelope, long arrivalNanos, long nowNanos) {
@@ -108,9 +108,11 @@ public final class SiteController {
         });
     }
 
-    /** Returns when {@link #advanceTime} next has work to do. */
+    /** Returns when {@link #endBatch} next has work to do. */
     public long getNextDueNanos() {
-        return context.getTimers().getNextDueNanos();
+        return started && !inbox.isEmpty()
+                ? context.getNowNanos()
+                : context.getTimers().getNextDueNanos();
     }
 
     public void advanceTime(long nowNanos) {
@@ -135,10 +137,17 @@ public final class SiteController {
     public void endBatch(long nowNanos) {
         advanceTime(nowNanos);
         components.blobs.startCopies();
+        if (started) {
+            inbox.takeBatch(entry -> {
+                requestHandler.handleRequest(entry.caller(), entry.request(), entry.firstSentNanos());
+                endTransaction();
+            });
+        }
         components.bidder.reviseBids();
         do {
             components.manager.advanceNegotiations(this::endTransaction);
-        } while (components.roomMaker.advance(this::endTransaction));
+        } while (components.roomMaker.advance(this::endTransaction)
+                || components.requests.getAdmission().admitWaiting(this::endTransaction));
         components.eventQueries.reviewWaitingQueries();
     }
 

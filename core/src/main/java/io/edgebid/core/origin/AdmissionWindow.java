@@ -1,0 +1,45 @@
+package io.edgebid.core.origin;
+
+import io.edgebid.core.model.Timing;
+
+/**
+ * How many admitted requests an origin may have open. As in delay-based congestion control, a request that was served
+ * sooner than {@link #TARGET_DELAY} widens the window, and a slower one narrows it (journal/admission-control.md).
+ */
+final class AdmissionWindow {
+    /** The time in service beyond two round trips. Any further wait is in the queue, where priority counts. */
+    private static final long TARGET_DELAY = Timing.fromMillis(300);
+
+    /** Enough to saturate a leader, so a larger burst loses no time in the queue. */
+    private static final int IDLE_SIZE = 1024;
+
+    /** With processor time to spare, a few dozen open requests are waiting for silent sites, and cost nothing. */
+    private static final int MIN_SIZE = 64;
+
+    private static final int SATURATED_MIN_SIZE = 12;
+
+    /** The window halves at most once in a round of requests, so that a stall does not leave the leader idle. */
+    private static final double MAX_DECREASE = 0.5;
+
+    private double size = IDLE_SIZE;
+
+    /** {@code saturated} means that this node is short of processor time. */
+    boolean hasRoom(int openCount, boolean saturated) {
+        return openCount < Math.max(size, saturated ? SATURATED_MIN_SIZE : MIN_SIZE);
+    }
+
+    /** {@code openCount} includes the request that took {@code delayNanos}. */
+    void recordDelay(long delayNanos, int openCount) {
+        double change = Math.clamp(1 - (double) delayNanos / TARGET_DELAY, -MAX_DECREASE, 1);
+        if (change < 0) {
+            size = Math.max(0, Math.min(size, openCount) + change);
+        } else {
+            size = Math.min(size + change, Math.max(IDLE_SIZE, 2 * openCount));
+        }
+    }
+
+    /** Called when no request is open or waiting, since earlier delays then say nothing about the next burst. */
+    void reset() {
+        size = IDLE_SIZE;
+    }
+}
