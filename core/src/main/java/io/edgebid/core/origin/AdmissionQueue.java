@@ -2,6 +2,8 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.RefusalReason;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -73,16 +75,18 @@ public final class AdmissionQueue {
     }
 
     /**
-     * Ends a request's admission or its wait, and ignores any other key. The request is answered, or now waits for
-     * something that takes no work, such as its task's stop.
+     * Ends a request's admission or its wait, and ignores any other key.
      *
-     * @param rttMs to the winner; 0 if there is none
+     * @param answer the default instance if the request only starts to wait for something that takes no work
      */
-    void release(String idempotencyKey, double rttMs) {
+    void release(String idempotencyKey, Answer answer) {
         Long admissionNanos = admissionNanosByKey.remove(idempotencyKey);
         if (admissionNanos != null) {
-            window.recordDelay(
-                    context.getAge(admissionNanos) - 2 * Timing.fromMillis(rttMs), admissionNanosByKey.size() + 1);
+            // A request that was admitted late reaches its deadline soon, although it was not served.
+            long delayNanos = answer.getReason() == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
+                    ? Timing.DECISION_DEADLINE
+                    : context.getAge(admissionNanos) - 2 * Timing.fromMillis(answer.getRttMs());
+            window.recordDelay(delayNanos, admissionNanosByKey.size() + 1);
             if (admissionNanosByKey.isEmpty() && waiting.isEmpty() && !isOverloaded()) {
                 window.reset();
             }

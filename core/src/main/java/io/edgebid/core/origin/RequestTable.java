@@ -92,7 +92,7 @@ public final class RequestTable {
     public void answer(OpenRequest request, ClientReply reply) {
         Entry entry = openByKey.remove(request.getIdempotencyKey());
         if (entry != null) {
-            admission.release(request.getIdempotencyKey(), reply.getAnswer().getRttMs());
+            admission.release(request.getIdempotencyKey(), reply.getAnswer());
             store(request, reply);
             entry.callers().forEach(caller -> sendReply(caller, reply));
         }

@@ -9,6 +9,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +68,7 @@ class AdmissionQueueTest {
 
     private IntUnaryOperator priorityByIndex = _ -> 5;
     private boolean saturated;
-    private double rttMs;
+    private Answer answer = Answer.getDefaultInstance();
     private double nowMs;
     private double serverIdleMs;
     private int sentCount;
@@ -137,7 +138,7 @@ class AdmissionQueueTest {
         for (Request next : List.of(urgent, old, recent, low)) {
             assertThat(next.isAdmitted()).isFalse();
             // A delay of exactly the target leaves the window as it is.
-            queue.release(first.key, -150);
+            queue.release(first.key, Answer.newBuilder().setRttMs(-150).build());
             advanceTime(0);
             assertThat(next.isAdmitted()).isTrue();
             first = next;
@@ -176,8 +177,8 @@ class AdmissionQueueTest {
         List<Request> admitted = fillWindow();
         Request request = sendRequest(5, 0);
 
-        queue.release(request.key, 0);
-        admitted.forEach(open -> queue.release(open.key, 0));
+        queue.release(request.key, answer);
+        admitted.forEach(open -> queue.release(open.key, answer));
         advanceTime(2_000);
 
         assertThat(request.answerMs).isNaN();
@@ -221,7 +222,7 @@ class AdmissionQueueTest {
 
     @Test
     void doesNotCountRoundTripsAsDelay() {
-        rttMs = 200;
+        answer = Answer.newBuilder().setRttMs(200).build();
         server = () -> 420;
 
         assertThat(sendRequests(200, 7_000)).allMatch(request -> request.getQueueingMs() == 0);
@@ -234,7 +235,7 @@ class AdmissionQueueTest {
         do {
             requests.add(sendRequest(5, 0));
         } while (requests.getLast().isAdmitted());
-        queue.release(requests.removeLast().key, 0);
+        queue.release(requests.removeLast().key, answer);
         return requests;
     }
 
@@ -270,7 +271,7 @@ class AdmissionQueueTest {
             context.setTime(nowNanos);
             context.getTimers().getDelay().addSample(nowNanos - Timing.fromMillis(saturated ? 10 : 0), nowNanos);
             while (!openRequests.isEmpty() && openRequests.element().answerMs <= nowMs) {
-                queue.release(openRequests.remove().key, rttMs);
+                queue.release(openRequests.remove().key, answer);
             }
             for (Runnable timer = context.getTimers().pollDue(nowNanos);
                     timer != null;

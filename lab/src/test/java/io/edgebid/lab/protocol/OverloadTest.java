@@ -1,5 +1,6 @@
 package io.edgebid.lab.protocol;
 
+import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_OVERLOADED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,16 +9,18 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An origin with a standing queue of requests refuses further ones until the queue has drained. */
+/** An origin whose admitted requests make no progress queues further ones, and refuses them at their deadlines. */
 class OverloadTest extends AbstractProtocolTest {
+    private static final int WINDOW_SIZE = 1024;
+
     private final ClientRequest.Builder submission = ClientRequest.newBuilder()
             .setIdempotencyKey("submission")
             .setSubmit(SubmitTask.newBuilder().setSpec(createTask(TASK)));
@@ -64,7 +67,8 @@ class OverloadTest extends AbstractProtocolTest {
 
     @Test
     void declinedRequestsStopNegotiating() {
-        var declined = createStandingQueue().getFirst();
+        var declined = createStandingQueue().get(WINDOW_SIZE - 1);
+        city.advanceMillis(150);
 
         assertThat(declined).isDone();
         assertRefused(city.awaitAnswer(declined), REFUSAL_REASON_OVERLOADED);
@@ -72,17 +76,19 @@ class OverloadTest extends AbstractProtocolTest {
     }
 
     @Test
-    void deferredRequestIsPlacedOnceTheQueueDrains() {
-        var bids = city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasBid));
-        startSubmissions(ORIGIN, "queued", 70);
-        city.advanceMillis(330);
+    void urgentRequestGetsTheRoomThatEarlierOnesWaitFor() {
+        var replies = city.interceptFrames(CityFixture.isFrom(HOST).and(CityFixture.isTo(ORIGIN)));
+        startSubmissions(ORIGIN, "admitted", WINDOW_SIZE);
+        TaskSpec.Builder local = createTask("local").setAcceleratorSlots(0);
+        local.setMemoryMib(city.getLeaderSite(ORIGIN));
+        var ordinary = city.startSubmit(ORIGIN, local.setId("ordinary"));
+        var urgent = city.startSubmit(ORIGIN, local.setId("urgent").setPriority(9));
+        city.advanceMillis(100);
+        assertThat(urgent).isNotDone();
+        replies.deliverFrames();
 
-        var deferred = city.startSubmit(ORIGIN, createTask(TASK).setAcceleratorSlots(0));
-        city.advanceMillis(50);
-        assertThat(deferred).isNotDone();
-        bids.deliverFrames();
-
-        assertPlaced(city.awaitAnswer(deferred), ORIGIN);
+        assertPlaced(city.awaitAnswer(urgent), ORIGIN);
+        assertRefused(city.awaitAnswer(ordinary), REFUSAL_REASON_NO_CAPACITY);
     }
 
     @Test
@@ -105,16 +111,13 @@ class OverloadTest extends AbstractProtocolTest {
         assertPlaced(city.awaitAnswer(reply), HOST);
     }
 
-    /** Fills the host with holds whose bids are lost, then sends requests for 600 ms and returns their replies. */
+    /** Fills the host with holds whose bids are lost, and the window with requests. Returns at the first refusal. */
     private List<CompletableFuture<ClientReply>> createStandingQueue() {
         lostBids = city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasBid));
-        var queued = startSubmissions(ORIGIN, "queued", 100);
-        List<CompletableFuture<ClientReply>> replies = new ArrayList<>();
-        for (String id : createIds("later", 30)) {
-            city.advanceMillis(20);
-            replies.add(city.startSubmit(ORIGIN, createTask(id)));
-        }
-        assertThat(queued).noneMatch(reply -> reply.isDone());
+        var replies = startSubmissions(ORIGIN, "queued", WINDOW_SIZE + 10);
+        city.advanceMillis(900);
+        assertThat(replies).noneMatch(reply -> reply.isDone());
+        assertRefused(city.awaitAnswer(replies.getLast()), REFUSAL_REASON_OVERLOADED);
         return replies;
     }
 }

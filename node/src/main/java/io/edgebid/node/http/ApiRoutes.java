@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Defines each route of the API as a call on the node. */
 final class ApiRoutes {
@@ -91,7 +92,7 @@ final class ApiRoutes {
     }
 
     private void addHealthRoutes() {
-        router.addRoute(GET, "/livez", new Route(null, 0, (_, responder) -> responder.sendJson(getHealth())));
+        router.addRoute(GET, "/livez", new Route(null, 0, (_, responder) -> readHealth(responder::sendJson)));
         router.addRoute(GET, "/readyz", new Route(null, 0, (_, responder) -> sendReadiness(responder)));
     }
 
@@ -132,13 +133,15 @@ final class ApiRoutes {
     }
 
     private void sendReadiness(Responder responder) {
-        NodeHealth health = getHealth();
-        responder.sendJson(
-                health.ready() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, Json.toBytes(health));
+        readHealth(health -> responder.sendJson(
+                health.ready() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE, Json.toBytes(health)));
     }
 
-    private NodeHealth getHealth() {
-        NodeStatus status = service.getStatus();
-        return new NodeHealth(status.ready(), status.leader(), status.voter(), status.notReadyReason());
+    /** Waits for the node's event loop, so that a node whose loop is stuck does not look alive. */
+    private void readHealth(Consumer<NodeHealth> onRead) {
+        service.readNode(() -> true, _ -> {
+            NodeStatus status = service.getStatus();
+            onRead.accept(new NodeHealth(status.ready(), status.leader(), status.voter(), status.notReadyReason()));
+        });
     }
 }

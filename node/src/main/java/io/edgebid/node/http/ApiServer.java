@@ -18,7 +18,7 @@ import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the API on every channel that it initializes. All of them must be on the node's event loop. */
+/** Serves the API on every channel that it initializes. All of them must be on one event loop. */
 public final class ApiServer extends ChannelInitializer<Channel> {
     static final int MAX_BUFFERING_UNAUTHENTICATED_COUNT = 1_024;
     private static final String BEARER_PREFIX = "Bearer ";

@@ -6,12 +6,14 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.platform.LogBuffer;
 import io.edgebid.node.runtime.Node;
+import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.transport.Transport;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -19,14 +21,15 @@ import java.util.stream.Collectors;
 public final class NodeMetrics {
     private NodeMetrics() {}
 
-    public static void addRoute(ApiServer server, NodeId id, Node node, Transport transport, Supplier<NodeInfo> info) {
+    public static void addRoute(ApiServer server, NodeService service, NodeId id, Node node, Transport transport, Supplier<NodeInfo> info) {
         MetricRegistry registry = new MetricRegistry(id);
         server.getRouter().setObserver(new RequestMetrics(registry));
         SiteMetrics site = new SiteMetrics(registry);
         registry.addGauge("ready", "1 if /readyz succeeds.", () -> info.get().ready() ? 1 : 0);
         addNodeMetrics(registry, node);
         addProcessMetrics(registry);
-        registry.addGauge("api_connections", "Open connections of API clients.", server::getConnectionCount);
+        AtomicInteger connectionCount = new AtomicInteger();
+        registry.addGauge("api_connections", "Open connections of API clients.", connectionCount::get);
         registry.addGauge(
                 "peer_connections",
                 "Nodes that this node keeps a connection to, by whether it is established.",
@@ -45,10 +48,14 @@ public final class NodeMetrics {
                 "1 while the files on disk are invalid, so that a restart would fail.",
                 () -> info.get().configError() == null ? 0 : 1);
         server.getRouter().addRoute(HttpMethod.GET, "/metrics", (_, responder) -> {
-            site.setStatistics(null);
-            node.measureSite(site::setStatistics);
-            responder.sendBody(
-                    HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, registry.formatMetrics());
+            connectionCount.set(server.getConnectionCount());
+            service.readNode(
+                    () -> {
+                        site.setStatistics(null);
+                        node.measureSite(site::setStatistics);
+                        return registry.formatMetrics();
+                    },
+                    text -> responder.sendBody(HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, text));
         });
     }
 

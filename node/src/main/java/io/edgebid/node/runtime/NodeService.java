@@ -4,8 +4,9 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.replication.ReplicatedLog;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** What the HTTP API calls. Every call and callback runs on the node's event loop. */
+/** What the HTTP API calls. Every call and callback runs on the API's event loop. */
 public interface NodeService {
     /**
      * Calls {@code onReply} exactly once, before the request is 2 s old. If no leader answered by then, the reply is
@@ -13,7 +14,13 @@ public interface NodeService {
      */
     void handleRequest(ClientRequest request, Consumer<ClientReply> onReply);
 
+    /** The status is current only in a callback of this service. */
     NodeStatus getStatus();
+
+    /** Runs {@code reader} on the node's event loop. The default suits a service that shares the API's. */
+    default <T> void readNode(Supplier<T> reader, Consumer<T> onRead) {
+        onRead.accept(reader.get());
+    }
 
     /** See {@link ReplicatedLog#forceRecovery}. */
     void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult);

@@ -26,7 +26,6 @@ import io.edgebid.node.record.UnixClock;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
-import io.edgebid.node.transport.ConnectionStatus;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.node.transport.SystemdNotifier;
 import io.edgebid.node.transport.Transport;
@@ -63,16 +62,18 @@ public final class NodeServer {
     private final ResolvedConfig config;
     private final NodeId id;
     private final NettyEventLoop loop;
+    private final NettyEventLoop apiLoop;
 
     private final Transport transport;
 
     private final DataDirectory dataDirectory;
     private final Node node;
     private final NodeService service;
+    private final ServiceBridge bridge;
     private final ApiServer apiServer;
     private final ConfigReloader reloader;
     private final SystemdNotifier systemd;
-    private LoadedConfig loaded;
+    private volatile LoadedConfig loaded;
     private Channel apiListener;
 
     /** Writes nothing until every input is checked and both ports are known to be free. */
@@ -82,11 +83,12 @@ public final class NodeServer {
         String unitDigest = UnitFile.readRunningDigest(config.file(), System.getenv());
         loaded = LoadedConfig.load(config, unitDigest);
         loop = new NettyEventLoop(fatalErrorHandler);
+        apiLoop = new NettyEventLoop("api-loop", fatalErrorHandler);
         systemd = new SystemdNotifier(loop, System.getenv());
         transport = new Transport(
                 id, config.peers(), loop, loaded.tls(), createEmulator(), new RateLimitedLog(loop, LOG::warn));
         Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
-        apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
+        apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         // Bound again after the warm-up. Until then clients and peers are refused, instead of waiting for a timeout.
         var _ = peerListener.close().awaitUninterruptibly();
         var _ = apiListener.close().awaitUninterruptibly();
@@ -111,15 +113,16 @@ public final class NodeServer {
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
+        bridge = new ServiceBridge(service, loop, apiLoop);
         ApiServer.Tls apiTls = new ApiServer.Tls(
                 allocator -> loaded.tls().createApiHandler(allocator),
                 allocator -> loaded.tls().createHandler(allocator, /* client= */ true));
         boolean loopback = config.apiListenAddress().getAddress().isLoopbackAddress();
-        apiServer = new ApiServer(loaded.tokens(), service, loopback ? null : apiTls);
+        apiServer = new ApiServer(loaded.tokens(), bridge, loopback ? null : apiTls);
         apiServer
                 .getRouter()
-                .addRoute(HttpMethod.GET, "/v1/node", (_, responder) -> responder.sendJson(describeNode()));
-        NodeMetrics.addRoute(apiServer, id, node, transport, this::describeNode);
+                .addRoute(HttpMethod.GET, "/v1/node", (_, responder) -> bridge.readNode(this::describeNode, responder::sendJson));
+        NodeMetrics.addRoute(apiServer, bridge, id, node, transport, this::describeNode);
         addBenchmarkRoutes(clock);
     }
 
@@ -133,14 +136,14 @@ public final class NodeServer {
         new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                 .start();
         Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
-        apiListener = loop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
+        apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
         if (config.declared().processExecutor() == null) {
             LOG.info("{} has no process_executor, so tasks are only simulated", config.file());
         }
+        apiLoop.execute(this::labelLogLines);
         loop.execute(() -> {
-            MDC.put("site", id.site());
-            MDC.put("node", Integer.toString(id.index()));
+            labelLogLines();
             transport.keepConnected(List.of());
             node.start();
             systemd.start(() -> node.getStatus().ready());
@@ -162,17 +165,23 @@ public final class NodeServer {
             // Clients then send new requests to other nodes.
             var _ = apiListener.close();
             // The extra task runs after the node's last frames have been flushed.
-            node.stop(() -> loop.execute(stopped::countDown));
+            node.stop(() -> loop.execute(() -> bridge.executeAfterReplies(stopped::countDown)));
         });
         ProcessExecutorConfig processes = config.declared().processExecutor();
         Duration timeout = HANDOVER_TIMEOUT.plusMillis(processes == null ? 0 : processes.getStopTimeoutMs());
         if (stopped.await(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
             loop.close();
+            apiLoop.close();
             dataDirectory.close();
             LOG.info("node {} stopped", id);
         } else {
             LOG.warn("node {} did not stop within {} s", id, timeout.toSeconds());
         }
+    }
+
+    private void labelLogLines() {
+        MDC.put("site", id.site());
+        MDC.put("node", Integer.toString(id.index()));
     }
 
     private void receiveFrame(NodeId sender, Frame frame, long arrivalNanos) {
@@ -186,7 +195,7 @@ public final class NodeServer {
     private void applyConfig(LoadedConfig reloaded) {
         loaded = reloaded;
         transport.reconfigure(reloaded.config().peers(), reloaded.tls());
-        apiServer.replaceTokens(reloaded.tokens());
+        bridge.executeAfterReplies(() -> apiServer.replaceTokens(reloaded.tokens()));
         node.replaceDirectory(reloaded.config().settings().directory());
         LOG.info(
                 "reloaded the directory, tokens and certificates; this node's expires at {}",
@@ -259,7 +268,7 @@ public final class NodeServer {
         if (emulation != null || config.declared().recordDirectory() != null) {
             apiServer.addPostRoute(
                     "/v1/clock", ClockReading.class, _ -> new ClockReading(clock.toUnixMicros(loop.nanoTime())));
-            apiServer.addPostRoute("/v1/connections", ConnectionStatus.class, _ -> transport.getConnectionStatus());
+            apiServer.getRouter().addRoute(HttpMethod.POST, "/v1/connections", (_, responder) -> bridge.readNode(transport::getConnectionStatus, responder::sendJson));
         }
     }
 }

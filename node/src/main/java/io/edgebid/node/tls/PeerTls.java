@@ -44,6 +44,7 @@ public final class PeerTls {
     private final X509Certificate[] chain;
     private final PrivateKey key;
     private final SslProvider provider;
+    private final Instant expiry;
 
     private final SslContext clientContext;
     private final SslContext serverContext;
@@ -57,6 +58,10 @@ public final class PeerTls {
         this.key = key;
         this.provider = provider;
         clientContext = buildClientContext(PROTOCOL);
+        expiry = Stream.concat(Stream.of(chain), findAuthority(chain).stream())
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
         serverContext = buildPeerContext(
                 SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), PROTOCOL, BLOB_PROTOCOL);
     }
@@ -136,10 +141,7 @@ public final class PeerTls {
 
     /** Returns when this node's certificate expires, or its authority's if that is earlier. */
     public Instant getExpiry() {
-        return Stream.concat(Stream.of(chain), findAuthority(chain).stream())
-                .map(certificate -> certificate.getNotAfter().toInstant())
-                .min(Comparator.naturalOrder())
-                .orElseThrow();
+        return expiry;
     }
 
     public boolean hasExpired() {

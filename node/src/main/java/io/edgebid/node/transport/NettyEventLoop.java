@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The one thread that runs a node's logic and all of its sockets. It uses epoll where available, with nanosecond
+ * One thread and its sockets: a node's logic with its peers, or its API. It uses epoll where available, with nanosecond
  * timers, and NIO otherwise, which rounds timers up to milliseconds.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
@@ -55,14 +55,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final boolean usesEpoll = Epoll.isAvailable();
     private final BootClock clock = BootClock.createSystemClock();
     private final Consumer<Throwable> fatalErrorHandler;
-    private final io.netty.channel.EventLoop executor = new MultiThreadIoEventLoopGroup(
-                    1,
-                    new DefaultThreadFactory("event-loop"),
-                    usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
-            .next();
+    private final io.netty.channel.EventLoop executor;
 
     /** {@code fatalErrorHandler} gets whatever a task throws, since the node's state is then unknown. */
     public NettyEventLoop(Consumer<Throwable> fatalErrorHandler) {
+        this("event-loop", fatalErrorHandler);
+    }
+
+    public NettyEventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
+        this.executor = new MultiThreadIoEventLoopGroup(
+                        1,
+                        new DefaultThreadFactory(threadName),
+                        usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                .next();
         this.fatalErrorHandler = fatalErrorHandler;
         backgroundExecutor.allowCoreThreadTimeOut(true);
     }
