@@ -2,6 +2,7 @@ package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.LedgerRecord;
@@ -28,6 +29,15 @@ public final class ReservationTable {
     /** Each lease renewal lists them. */
     static final int MAX_COUNT_PER_FOREIGN_ORIGIN = 4096;
 
+    /** The holds of one origin. */
+    public record HoldTotal(int count, Resources resources) {
+        static final HoldTotal NONE = new HoldTotal(0, Resources.ZERO);
+
+        HoldTotal add(Resources demand, int sign) {
+            return new HoldTotal(count + sign, sign > 0 ? resources.plus(demand) : resources.minus(demand));
+        }
+    }
+
     private record AttemptKey(String origin, long attemptId) {}
 
     private record TaskKey(String origin, String taskId) {
@@ -42,7 +52,7 @@ public final class ReservationTable {
     private final Map<Long, Reservation> byHoldId = new LinkedHashMap<>();
     private final Map<AttemptKey, Reservation> byAttempt = new HashMap<>();
     private final Map<Long, Reservation> byExecutionId = new HashMap<>();
-    private final GroupIndex<String, Long, Reservation> holdsByOrigin = new GroupIndex<>();
+    private final Map<String, HoldTotal> holdTotalsByOrigin = new HashMap<>();
     private final GroupIndex<String, Long, Reservation> hostedByOrigin = new GroupIndex<>();
     private final GroupIndex<Integer, Long, Reservation> hostedByMachine = new GroupIndex<>();
     private final GroupIndex<TaskKey, Long, Reservation> completedByTask = new GroupIndex<>();
@@ -101,7 +111,7 @@ public final class ReservationTable {
         return byHoldId.size() - forwardingCount >= Ledger.MAX_LIVE_TASK_COUNT
                 || sizeBytes >= Ledger.MAX_TABLE_BYTES
                 || (foreign
-                        && holdsByOrigin.countRows(origin) + hostedByOrigin.countRows(origin)
+                        && getHoldTotal(origin).count() + hostedByOrigin.countRows(origin)
                                 >= MAX_COUNT_PER_FOREIGN_ORIGIN);
     }
 
@@ -127,8 +137,8 @@ public final class ReservationTable {
         return holdCreationNanos.keySet().stream().map(byHoldId::get).toList();
     }
 
-    public List<Reservation> listHolds(String origin) {
-        return holdsByOrigin.listRows(origin);
+    public HoldTotal getHoldTotal(String origin) {
+        return holdTotalsByOrigin.getOrDefault(origin, HoldTotal.NONE);
     }
 
     /** Lists the origins that have a reservation here that was confirmed. */
@@ -237,9 +247,7 @@ public final class ReservationTable {
         if (reservation.getExecutionId() != 0) {
             byExecutionId.put(reservation.getExecutionId(), reservation);
         }
-        if (isHold(reservation)) {
-            holdsByOrigin.put(reservation.getOrigin(), holdId, reservation);
-        } else if (reservation.getState() != ReservationState.RESERVATION_STATE_FORWARDING) {
+        if (!isHold(reservation) && reservation.getState() != ReservationState.RESERVATION_STATE_FORWARDING) {
             hostedByOrigin.put(reservation.getOrigin(), holdId, reservation);
             hostedByMachine.put(reservation.getMachine(), holdId, reservation);
         }
@@ -253,7 +261,6 @@ public final class ReservationTable {
         Long holdId = reservation.getHoldId();
         byAttempt.remove(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()));
         byExecutionId.remove(reservation.getExecutionId());
-        holdsByOrigin.remove(reservation.getOrigin(), holdId);
         hostedByOrigin.remove(reservation.getOrigin(), holdId);
         hostedByMachine.remove(reservation.getMachine(), holdId);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
@@ -272,6 +279,10 @@ public final class ReservationTable {
         CapacityChange.Kind kind = getKind(reservation);
         if (kind != CapacityChange.Kind.RELEASE) {
             capacity.account(reservation, kind, sign);
+        }
+        if (kind == CapacityChange.Kind.HOLD) {
+            HoldTotal total = getHoldTotal(reservation.getOrigin()).add(Resources.of(reservation.getSpec()), sign);
+            holdTotalsByOrigin.compute(reservation.getOrigin(), (_, _) -> total.count() == 0 ? null : total);
         }
     }
 

@@ -185,15 +185,9 @@ public final class Bidder {
 
     /** Keeps a paused manager from making this site look full. */
     private boolean isAtHoldCap(String origin) {
-        List<Reservation> holds = reservations.listHolds(origin);
-        if (holds.size() < UNCAPPED_HOLD_COUNT) {
-            return false;
-        }
-        Resources held = Resources.ZERO;
-        for (Reservation hold : holds) {
-            held = held.plus(Resources.of(hold.getSpec()));
-        }
-        return held.getDominantShare(held.plus(capacity.getFree())) >= 0.5;
+        ReservationTable.HoldTotal holds = reservations.getHoldTotal(origin);
+        Resources held = holds.resources();
+        return holds.count() >= UNCAPPED_HOLD_COUNT && held.getDominantShare(held.plus(capacity.getFree())) >= 0.5;
     }
 
     private float computePrice(TaskSpec spec, int machine) {

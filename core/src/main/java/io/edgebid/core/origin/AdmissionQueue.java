@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * deadline, and are refused at that deadline (journal/admission-control.md).
  */
 public final class AdmissionQueue {
-    /** With the window, this takes a burst of 5,000, and leaves a node a third of its connections. */
+    /** With the window, this takes a burst of 5,000: about what a leader decides before the deadline. */
     static final int MAX_WAITING_COUNT = 4096;
 
     /** An older request would hardly be decided in time. */
@@ -29,10 +29,14 @@ public final class AdmissionQueue {
     /** An overload lasts this long after its last refusal. */
     private static final long OVERLOAD_RETENTION = Timing.fromMillis(1000);
 
+    /** When an overload begins, thousands of requests are overdue at once. */
+    private static final int MAX_REFUSALS_PER_BATCH = 256;
+
     private record Entry(
             String key,
             int priority,
-            long deadlineNanos,
+            long firstSentNanos,
+            long enqueuedNanos,
             long sequenceNumber,
             Runnable onAdmitted,
             Runnable onRefused) {}
@@ -43,10 +47,11 @@ public final class AdmissionQueue {
     private final Map<String, Entry> waitingByKey = new HashMap<>();
     private final NavigableSet<Entry> waiting = new TreeSet<>(Comparator.comparingInt(Entry::priority)
             .reversed()
-            .thenComparingLong(Entry::deadlineNanos)
+            .thenComparingLong(Entry::firstSentNanos)
             .thenComparingLong(Entry::sequenceNumber));
     private final NavigableMap<Integer, Long> refusalNanosByPriority = new TreeMap<>();
     private long sequenceNumber;
+    private long backlogStartNanos;
 
     AdmissionQueue(LeaderContext context) {
         this.context = context;
@@ -61,14 +66,21 @@ public final class AdmissionQueue {
             admit(idempotencyKey, onAdmitted);
             return;
         }
-        long deadlineNanos = firstSentNanos + MAX_AGE;
-        if (isOverloaded(priority)) {
-            deadlineNanos = Math.min(deadlineNanos, context.getNowNanos() + OVERLOAD_TIMEOUT);
+        if (waiting.isEmpty()) {
+            backlogStartNanos = context.getNowNanos();
         }
-        Entry entry = new Entry(idempotencyKey, priority, deadlineNanos, sequenceNumber++, onAdmitted, onRefused);
+        Entry entry = new Entry(
+                idempotencyKey,
+                priority,
+                firstSentNanos,
+                context.getNowNanos(),
+                sequenceNumber++,
+                onAdmitted,
+                onRefused);
         waiting.add(entry);
         waitingByKey.put(idempotencyKey, entry);
-        context.scheduleAt(deadlineNanos, () -> refuse(entry));
+        // The timer does not refer to the entry, which would keep an admitted request's objects alive.
+        context.scheduleAt(computeDeadline(entry), () -> refuseIfWaiting(idempotencyKey));
         if (waiting.size() > MAX_WAITING_COUNT) {
             refuse(waiting.last());
         }
@@ -86,7 +98,7 @@ public final class AdmissionQueue {
             long delayNanos = answer.getReason() == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
                     ? Timing.DECISION_DEADLINE
                     : context.getAge(admissionNanos) - 2 * Timing.fromMillis(answer.getRttMs());
-            window.recordDelay(delayNanos, admissionNanosByKey.size() + 1);
+            window.recordDelay(delayNanos);
             if (admissionNanosByKey.isEmpty() && waiting.isEmpty() && !isOverloaded()) {
                 window.reset();
             }
@@ -98,12 +110,20 @@ public final class AdmissionQueue {
     /** Admits waiting requests while the window has room, and returns whether it admitted any. */
     public boolean admitWaiting(Runnable afterEach) {
         boolean admitted = false;
+        int refusedCount = 0;
         while (!waiting.isEmpty() && hasRoom()) {
-            Entry entry = waiting.removeFirst();
-            waitingByKey.remove(entry.key());
-            admit(entry.key(), entry.onAdmitted());
+            Entry entry = waiting.first();
+            if (computeDeadline(entry) > context.getNowNanos()) {
+                remove(entry);
+                admit(entry.key(), entry.onAdmitted());
+                admitted = true;
+            } else if (refusedCount++ < MAX_REFUSALS_PER_BATCH) {
+                refuse(entry);
+            } else {
+                context.requestBatchAt(context.getNowNanos());
+                break;
+            }
             afterEach.run();
-            admitted = true;
         }
         return admitted;
     }
@@ -123,6 +143,17 @@ public final class AdmissionQueue {
         return false;
     }
 
+    /** The result becomes earlier if an overload begins while {@code entry} waits. */
+    private long computeDeadline(Entry entry) {
+        // A burst has drained by then. A standing queue would use up the time that a failover needs.
+        boolean standing = context.getAge(backlogStartNanos) > Timing.DECISION_DEADLINE
+                && entry.priority() == waiting.last().priority();
+        long deadlineNanos = entry.firstSentNanos() + MAX_AGE;
+        return standing || isOverloaded(entry.priority())
+                ? Math.min(deadlineNanos, entry.enqueuedNanos() + OVERLOAD_TIMEOUT)
+                : deadlineNanos;
+    }
+
     private boolean hasRoom() {
         return window.hasRoom(
                 admissionNanosByKey.size(), context.getTimers().getDelay().isSaturated());
@@ -130,14 +161,25 @@ public final class AdmissionQueue {
 
     private void admit(String idempotencyKey, Runnable onAdmitted) {
         admissionNanosByKey.put(idempotencyKey, context.getNowNanos());
+        window.recordAdmission(admissionNanosByKey.size());
         onAdmitted.run();
     }
 
-    private void refuse(Entry entry) {
-        if (waitingByKey.remove(entry.key(), entry)) {
-            waiting.remove(entry);
-            refusalNanosByPriority.put(entry.priority(), context.getNowNanos());
-            entry.onRefused().run();
+    private void refuseIfWaiting(String idempotencyKey) {
+        Entry entry = waitingByKey.get(idempotencyKey);
+        if (entry != null) {
+            refuse(entry);
         }
+    }
+
+    private void refuse(Entry entry) {
+        remove(entry);
+        refusalNanosByPriority.put(entry.priority(), context.getNowNanos());
+        entry.onRefused().run();
+    }
+
+    private void remove(Entry entry) {
+        waitingByKey.remove(entry.key());
+        waiting.remove(entry);
     }
 }

@@ -11,7 +11,7 @@ final class AdmissionWindow {
     private static final long TARGET_DELAY = Timing.fromMillis(300);
 
     /** Enough to saturate a leader, so a larger burst loses no time in the queue. */
-    private static final int IDLE_SIZE = 1024;
+    private static final int MAX_SIZE = 1024;
 
     /** With processor time to spare, a few dozen open requests are waiting for silent sites, and cost nothing. */
     private static final int MIN_SIZE = 64;
@@ -21,25 +21,26 @@ final class AdmissionWindow {
     /** The window halves at most once in a round of requests, so that a stall does not leave the leader idle. */
     private static final double MAX_DECREASE = 0.5;
 
-    private double size = IDLE_SIZE;
+    private double size = MAX_SIZE;
+    /** The requests open at the latest admission. A decrease starts here, since unused room limits nothing. */
+    private int usedSize;
 
     /** {@code saturated} means that this node is short of processor time. */
     boolean hasRoom(int openCount, boolean saturated) {
         return openCount < Math.max(size, saturated ? SATURATED_MIN_SIZE : MIN_SIZE);
     }
 
-    /** {@code openCount} includes the request that took {@code delayNanos}. */
-    void recordDelay(long delayNanos, int openCount) {
+    void recordAdmission(int openCount) {
+        usedSize = openCount;
+    }
+
+    void recordDelay(long delayNanos) {
         double change = Math.clamp(1 - (double) delayNanos / TARGET_DELAY, -MAX_DECREASE, 1);
-        if (change < 0) {
-            size = Math.max(0, Math.min(size, openCount) + change);
-        } else {
-            size = Math.min(size + change, Math.max(IDLE_SIZE, 2 * openCount));
-        }
+        size = Math.clamp((change < 0 ? Math.min(size, usedSize) : size) + change, 0, MAX_SIZE);
     }
 
     /** Called when no request is open or waiting, since earlier delays then say nothing about the next burst. */
     void reset() {
-        size = IDLE_SIZE;
+        size = MAX_SIZE;
     }
 }

@@ -101,6 +101,17 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void slightOverloadBuildsNoStandingQueue() {
+        server = createServer(4_000);
+
+        List<Request> requests = sendRequests(4_400, 12_000);
+        advanceTime(2_000);
+
+        assertThat(requests).allMatch(request -> request.getWaitMs() < 600);
+        assertThat(countAdmitted(requests)).isGreaterThan(48_000);
+    }
+
+    @Test
     void addsNoWaitToBurstsOnSaturatedHosts() {
         saturated = true;
         server = () -> 700;
@@ -204,6 +215,16 @@ class AdmissionQueueTest {
         sendRequests(3_000, 800);
 
         assertThat(countAdmitted(sendRequests(3_000, 1_000))).isGreaterThan(900);
+    }
+
+    @Test
+    void slowAnswersThatArriveTogetherOnlyHalveTheWindow() {
+        List<Request> admitted = fillWindow();
+        advanceTime(900);
+        admitted.removeLast();
+        admitted.forEach(request -> queue.release(request.key, answer));
+
+        assertThat(fillWindow()).hasSize(admitted.size() / 2 + 1);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.edgebid.lab.protocol;
 
-import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_OVERLOADED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,16 +78,17 @@ class OverloadTest extends AbstractProtocolTest {
     void urgentRequestGetsTheRoomThatEarlierOnesWaitFor() {
         var replies = city.interceptFrames(CityFixture.isFrom(HOST).and(CityFixture.isTo(ORIGIN)));
         startSubmissions(ORIGIN, "admitted", WINDOW_SIZE);
-        TaskSpec.Builder local = createTask("local").setAcceleratorSlots(0);
-        local.setMemoryMib(city.getLeaderSite(ORIGIN));
+        city.advanceMillis(10);
+        TaskSpec.Builder local = createTask("local").setAcceleratorSlots(0).setUplinkMbps(600);
         var ordinary = city.startSubmit(ORIGIN, local.setId("ordinary"));
+        city.advanceMillis(10);
         var urgent = city.startSubmit(ORIGIN, local.setId("urgent").setPriority(9));
         city.advanceMillis(100);
         assertThat(urgent).isNotDone();
         replies.deliverFrames();
 
         assertPlaced(city.awaitAnswer(urgent), ORIGIN);
-        assertRefused(city.awaitAnswer(ordinary), REFUSAL_REASON_NO_CAPACITY);
+        assertThat(city.awaitAnswer(ordinary).getSite()).isNotEqualTo(ORIGIN);
     }
 
     @Test

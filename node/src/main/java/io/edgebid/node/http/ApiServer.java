@@ -30,7 +30,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
      * @param requestTimeout from a request's first byte to its last
      */
     record Limits(int maxConnectionCount, Duration requestTimeout, Duration idleTimeout) {
-        static final Limits DEFAULT = new Limits(8_192, Duration.ofSeconds(10), Duration.ofMinutes(5));
+        static final Limits DEFAULT = new Limits(16_384, Duration.ofSeconds(10), Duration.ofMinutes(5));
 
         Problem createTimeoutProblem() {
             return ProblemType.REQUEST_TIMEOUT.createProblem(

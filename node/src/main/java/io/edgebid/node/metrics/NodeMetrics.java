@@ -21,7 +21,8 @@ import java.util.stream.Collectors;
 public final class NodeMetrics {
     private NodeMetrics() {}
 
-    public static void addRoute(ApiServer server, NodeService service, NodeId id, Node node, Transport transport, Supplier<NodeInfo> info) {
+    public static void addRoute(
+            ApiServer server, NodeService service, NodeId id, Node node, Transport transport, Supplier<NodeInfo> info) {
         MetricRegistry registry = new MetricRegistry(id);
         server.getRouter().setObserver(new RequestMetrics(registry));
         SiteMetrics site = new SiteMetrics(registry);

@@ -26,7 +26,8 @@ final class LoopMailbox {
     private void flushTasks() {
         List<Runnable> batch = tasks;
         tasks = new ArrayList<>();
-        // A timer runs only after the target has polled its sockets, which a steady supply of plain tasks would prevent.
+        // A timer runs only after the target has polled its sockets, which a steady supply of plain tasks would
+        // prevent.
         target.execute(() -> target.schedule(0, () -> batch.forEach(Runnable::run)));
     }
 }

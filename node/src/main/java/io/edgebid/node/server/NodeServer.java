@@ -121,7 +121,10 @@ public final class NodeServer {
         apiServer = new ApiServer(loaded.tokens(), bridge, loopback ? null : apiTls);
         apiServer
                 .getRouter()
-                .addRoute(HttpMethod.GET, "/v1/node", (_, responder) -> bridge.readNode(this::describeNode, responder::sendJson));
+                .addRoute(
+                        HttpMethod.GET,
+                        "/v1/node",
+                        (_, responder) -> bridge.readNode(this::describeNode, responder::sendJson));
         NodeMetrics.addRoute(apiServer, bridge, id, node, transport, this::describeNode);
         addBenchmarkRoutes(clock);
     }
@@ -268,7 +271,12 @@ public final class NodeServer {
         if (emulation != null || config.declared().recordDirectory() != null) {
             apiServer.addPostRoute(
                     "/v1/clock", ClockReading.class, _ -> new ClockReading(clock.toUnixMicros(loop.nanoTime())));
-            apiServer.getRouter().addRoute(HttpMethod.POST, "/v1/connections", (_, responder) -> bridge.readNode(transport::getConnectionStatus, responder::sendJson));
+            apiServer
+                    .getRouter()
+                    .addRoute(
+                            HttpMethod.POST,
+                            "/v1/connections",
+                            (_, responder) -> bridge.readNode(transport::getConnectionStatus, responder::sendJson));
         }
     }
 }

@@ -1,0 +1,115 @@
+package io.edgebid.core.controller;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Output;
+import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ForwardedRequest;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaderNotice;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A new leader gets every open request of its site at once. */
+class RequestInboxTest implements Quorum {
+    private static final Site SITE = new Site("a", "", 100, List.of(new Machine(0, 4, 1000)));
+    private static final long NOW_NANOS = Timing.fromMillis(50);
+
+    private final SiteController controller = new SiteController(
+            new LeaderContext(
+                    new NodeId("a", 0),
+                    new Directory(List.of(SITE)),
+                    Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {}),
+                    new SplittableRandom(1),
+                    0),
+            NegotiationPolicy.DEFAULT,
+            LeaderNotice.getDefaultInstance(),
+            0,
+            this,
+            () -> 0);
+
+    @Test
+    void workerLeaseIsGrantedAheadOfEarlierRequests() {
+        sendRequests(3_000);
+        controller.handleWorkerReport(
+                0,
+                WorkerReport.newBuilder().setIncarnation(7).setHeartbeat(true).build(),
+                NOW_NANOS);
+
+        List<Frame> frames = runBatch();
+
+        assertThat(frames).anyMatch(frame -> frame.getWorkerCommand().getWorkerLeaseNanos() > 0);
+        assertThat(frames).filteredOn(Frame::hasReply).hasSize(RequestInbox.MAX_BATCH_COUNT);
+    }
+
+    @Test
+    void repetitionsOfWaitingRequestsCauseNoWork() {
+        sendRequests(3_000);
+        sendRequests(3_000);
+
+        assertThat(countReplies()).isEqualTo(3_000);
+    }
+
+    @Test
+    void dropsRequestsPastItsLimit() {
+        sendRequests(RequestInbox.MAX_REQUEST_COUNT + 1);
+
+        assertThat(countReplies()).isEqualTo(RequestInbox.MAX_REQUEST_COUNT);
+    }
+
+    private void sendRequests(int requestCount) {
+        for (int callId = 0; callId < requestCount; callId++) {
+            ClientRequest.Builder request = ClientRequest.newBuilder().setGetTaskId("task");
+            controller.handleRequest(
+                    0,
+                    ForwardedRequest.newBuilder()
+                            .setCallId(callId)
+                            .setRequest(request)
+                            .build(),
+                    0);
+        }
+    }
+
+    /** Runs batches for as long as the controller asks for one at once. */
+    private long countReplies() {
+        long replyCount = 0;
+        while (controller.getNextDueNanos() <= NOW_NANOS) {
+            replyCount += runBatch().stream().filter(Frame::hasReply).count();
+        }
+        return replyCount;
+    }
+
+    private List<Frame> runBatch() {
+        controller.endBatch(NOW_NANOS);
+        return requireNonNull(controller.takeOutput()).getNodeFrames().stream()
+                .map(Output.NodeFrame::frame)
+                .toList();
+    }
+
+    @Override
+    public List<Integer> getVoters() {
+        return List.of(0);
+    }
+
+    @Override
+    public int getFailureTolerance() {
+        return 0;
+    }
+
+    @Override
+    public int getCommonFormatVersion() {
+        return Ledger.FORMAT_VERSION;
+    }
+}
