@@ -89,7 +89,7 @@ public final class AdmissionQueue {
     /**
      * Ends a request's admission or its wait, and ignores any other key.
      *
-     * @param answer the default instance if the request only starts to wait for something that takes no work
+     * @param answer has only the winner's round trip if the request starts to wait for its task's stop
      */
     void release(String idempotencyKey, Answer answer) {
         Long admissionNanos = admissionNanosByKey.remove(idempotencyKey);

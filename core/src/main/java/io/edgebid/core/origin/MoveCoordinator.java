@@ -21,6 +21,7 @@ import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -338,6 +339,13 @@ public final class MoveCoordinator {
                     winner,
                     Math.max(move.startNanos + Timing.PREPARATION_DEADLINE, context.getNowNanos() + MIN_STOP_TIMEOUT));
             move.setState(suspending);
+            if (move.request != null) {
+                // Otherwise tasks that are slow to stop would keep the rest of a large shed in the queue.
+                requests.getAdmission()
+                        .release(
+                                move.request.getIdempotencyKey(),
+                                Answer.newBuilder().setRttMs(winner.getRttMs()).build());
+            }
             context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
             context.schedule(SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
         } else {

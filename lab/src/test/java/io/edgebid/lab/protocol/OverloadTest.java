@@ -4,6 +4,7 @@ import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_OVERLOADED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SiteMessage;
@@ -89,6 +90,31 @@ class OverloadTest extends AbstractProtocolTest {
 
         assertPlaced(city.awaitAnswer(urgent), ORIGIN);
         assertThat(city.awaitAnswer(ordinary).getSite()).isNotEqualTo(ORIGIN);
+    }
+
+    @Test
+    void shedLargerThanTheWindowIsAdmittedWhileItsTasksStop() {
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 400)
+                .addSite(HOST, 3, 1000)
+                .startCity();
+        city.listNodes(ORIGIN).forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(3000)));
+        int taskCount = WINDOW_SIZE + 100;
+        List<String> taskIds = createIds("task", taskCount);
+        awaitAnswers(taskIds.stream()
+                .map(id ->
+                        city.startSubmit(ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(0)))
+                .toList());
+        var announcements = city.recordFrames(CityFixture.hasMessage(SiteMessage::hasAnnouncement));
+
+        var replies = taskIds.stream().map(id -> city.startOffload(ORIGIN, id)).toList();
+        city.advanceMillis(200);
+
+        assertThat(replies).noneMatch(reply -> reply.isDone());
+        assertThat(announcements.listMessages())
+                .filteredOn(SiteMessage::hasAnnouncement)
+                .map(message -> message.getAnnouncement().getSpec().getId())
+                .containsAll(taskIds);
     }
 
     @Test
