@@ -126,7 +126,7 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(reservation -> !reservation.isHold()
                                 && reservation.isUnrequested()
                                 && new Interval(source.startUs(), untilUs).contains(reservation.getStartUs()))
-                || (run.getDeclarations().mayPreventRestart(source, untilUs)
+                || (run.getDeclarations().lacksSlotsToRestart(source, untilUs, run.getReservations(source.site()))
                         && task.reservations().stream()
                                 .anyMatch(reservation -> !reservation.isHold()
                                         && reservation.line().cause() == Cause.RECOVERY

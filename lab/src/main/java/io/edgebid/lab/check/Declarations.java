@@ -35,17 +35,25 @@ final class Declarations {
         return change == null ? initial : change.site().toSite(City.PROCESS_PER_MACHINE);
     }
 
-    /** Returns whether the slots of the execution's machine were lowered by {@code timeUs}, so that a restart may not fit. */
-    boolean mayPreventRestart(Execution execution, long timeUs) {
+    /**
+     * Returns whether the execution's machine, between its end and {@code untilUs}, had more slots committed than it still
+     * declared. A restart there would have needed a slot that the operator had withdrawn.
+     */
+    boolean lacksSlotsToRestart(Execution execution, long untilUs, List<Reservation> siteReservations) {
         Redeclaration change = changesBySite.get(execution.site());
-        Site initial = directory.getSite(execution.site());
-        return change != null
-                && change.startUs() <= timeUs
-                && getFinalDeclaration(initial)
-                                .machines()
-                                .get(execution.machine())
-                                .acceleratorSlots()
-                        < initial.machines().get(execution.machine()).acceleratorSlots();
+        if (change == null || change.startUs() > untilUs) {
+            return false;
+        }
+        long timeUs = Math.max(execution.endUs(), change.startUs());
+        return siteReservations.stream()
+                        .filter(reservation -> reservation.isOnMachineOf(execution)
+                                && new Interval(reservation.getStartUs(), reservation.getEndUs()).contains(timeUs))
+                        .mapToLong(reservation -> reservation.line().acceleratorSlots())
+                        .sum()
+                > getFinalDeclaration(directory.getSite(execution.site()))
+                        .machines()
+                        .get(execution.machine())
+                        .acceleratorSlots();
     }
 
     /** A reload starts a new term, as a failover does. */

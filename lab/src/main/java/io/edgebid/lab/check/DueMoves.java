@@ -1,6 +1,6 @@
 package io.edgebid.lab.check;
 
-import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Site;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.ArrayList;
@@ -38,15 +38,14 @@ public final class DueMoves {
     private Optional<String> findDueMove(Submit task, Execution execution) {
         String host = execution.site();
         DrainTimeline drains = run.getDrains();
-        // A site with watermarks declines while it sheds, and the record does not show whether it does.
-        Predicate<String> neverSheds = site -> getPolicy(site).highWatermark() == null;
+        Predicate<String> isNotShedding = site -> !spareCapacity.mayBeShedding(site, end);
         if (drains.isDraining(host, execution.machine(), end)) {
-            return findTarget(task, host, Cause.DRAIN, neverSheds);
+            return findTarget(task, host, Cause.DRAIN, isNotShedding);
         }
         if (spareCapacity
                 .getLoad(host, end, machine -> !drains.isDraining(host, machine, end))
                 .isOverloadedBy(task)) {
-            return findTarget(task, host, Cause.WATERMARK, neverSheds);
+            return findTarget(task, host, Cause.WATERMARK, isNotShedding);
         }
         return findTarget(
                 task,
@@ -58,20 +57,31 @@ public final class DueMoves {
                                 .isBelowLowWatermark());
     }
 
+    /** Each pending task with a higher priority may have claimed one machine, at one of the sites. */
     private Optional<String> findTarget(Submit task, String host, Cause cause, Predicate<String> isEligible) {
-        return spareCapacity
-                .findSiteWithRoom(
-                        task,
-                        cause,
-                        end,
-                        site -> !site.equals(host)
-                                && isEligible.test(site)
-                                && !run.isOutranked(task, site)
-                                && run.getRoundTrips().isVerifiablyWithinLimit(task, site, end.endUs()))
-                .map(site -> "%s could move from %s to %s with cause %s".formatted(task.task(), host, site, cause));
-    }
-
-    private SitePolicy getPolicy(String site) {
-        return run.getDirectory().getSite(site).policy();
+        List<Submit> claimants = run.listPendingTasks().stream()
+                .filter(pending -> pending.getPriority() > task.getPriority())
+                .toList();
+        int claimedSiteCount = 0;
+        for (Site site : run.getDirectory().getSites()) {
+            String id = site.id();
+            if (id.equals(host)
+                    || !isEligible.test(id)
+                    || !run.getRoundTrips().isVerifiablyWithinLimit(task, id, end.endUs())
+                    || spareCapacity
+                            .findSiteWithRoom(task, cause, end, id::equals)
+                            .isEmpty()) {
+                continue;
+            }
+            List<Submit> claims = claimants.stream()
+                    .filter(pending -> pending.isAllowedAt(site)
+                            && run.getRoundTrips().getMeanMs(pending.site(), id, end.endUs())
+                                    <= pending.latencyLimitMs())
+                    .toList();
+            if (spareCapacity.hasRoomBesideClaims(id, task, claims, end) || ++claimedSiteCount > claimants.size()) {
+                return Optional.of("%s could move from %s to %s with cause %s".formatted(task.task(), host, id, cause));
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -139,16 +139,8 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
             return;
         }
         Interval retryInterval = new Interval(endUs - MAX_RETRY_US, endUs);
-        // Above its low watermark another site may be shedding, which the record does not show.
         Predicate<String> isEligible = site -> move.isDestination(site)
-                && (site.equals(submit.site())
-                        || run.getDirectory().getSite(site).policy().highWatermark() == null
-                        || spareCapacity
-                                .getLoad(
-                                        site,
-                                        retryInterval,
-                                        machine -> !run.getDrains().mayBeDraining(site, machine, retryInterval))
-                                .isBelowLowWatermark())
+                && (site.equals(submit.site()) || !spareCapacity.mayBeShedding(site, retryInterval))
                 && run.getRoundTrips().isVerifiablyWithinLimit(submit, site, endUs);
         spareCapacity
                 .findSiteWithRoom(submit, retryInterval, isEligible)

@@ -94,15 +94,13 @@ public final class RunIndex {
         return directory;
     }
 
-    /** Returns whether a task with a higher priority is pending at the end, and may have claimed room at {@code site}. */
-    boolean isOutranked(Submit submit, String site) {
+    /** Lists the tasks that are pending at the end. */
+    List<Submit> listPendingTasks() {
         return getTasks().stream()
                 .filter(task -> (task.isExpectedToRun() || mayHaveLostCompletion(task))
                         && task.executions().stream().noneMatch(this::isRunningAtEnd))
                 .flatMap(task -> Stream.ofNullable(task.findSubmit()))
-                .anyMatch(pending -> pending.getPriority() > submit.getPriority()
-                        && pending.isAllowedAt(directory.getSite(site))
-                        && roundTrips.getMeanMs(pending.site(), site, endUs) <= pending.latencyLimitMs());
+                .toList();
     }
 
     /** Such a task is pending although the record shows that it completed. */

@@ -82,6 +82,10 @@ record SiteLoad(Site site, Resources capacity, Resources used, Resources hosted,
         return exceedsFraction(used.minus(relief), relief, site.policy().highWatermark());
     }
 
+    boolean isAboveHighWatermark() {
+        return exceedsFraction(Resources.ZERO, used, site.policy().highWatermark());
+    }
+
     boolean isBelowLowWatermark() {
         return used.getDominantShare(capacity)
                 < requireNonNullElse(site.policy().findLowWatermark(), 0.0);

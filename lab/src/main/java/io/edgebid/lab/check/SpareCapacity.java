@@ -17,10 +17,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds sites that could have taken a task. Only commitments count as used: a hold that blocks a task is no excuse. */
 public final class SpareCapacity {
+    /** After its last release, a site between its watermarks tries each further eviction once, which times out in 2 s. */
+    private static final long MAX_SHEDDING_US = 4_000_000;
+
+    private static final int MACHINES_PER_CLAIM = 4;
+
     private final RoundTrips roundTrips;
     private final DrainTimeline drains;
     private final Map<String, SiteCursor> cursorsBySite = new LinkedHashMap<>();
@@ -54,6 +60,32 @@ public final class SpareCapacity {
                         && roundTrips.getMaxMs(task.site(), site, interval.startUs()) <= task.latencyLimitMs()
                         && canAdmit(site, task, cause, interval))
                 .findFirst();
+    }
+
+    /** Returns whether the site can have been above its high watermark during {@code interval}, or on its way down from there. */
+    boolean mayBeShedding(String site, Interval interval) {
+        SiteLoad load = getLoad(site, interval, machine -> !drains.mayBeDraining(site, machine, interval));
+        Interval recent = interval.extendBy(MAX_SHEDDING_US, 0);
+        return load.site().policy().highWatermark() != null
+                && (load.isAboveHighWatermark()
+                        || (!load.isBelowLowWatermark()
+                                && getCursor(site, interval).changes.stream()
+                                        .anyMatch(change -> recent.contains(change.timeUs()))));
+    }
+
+    /** Returns whether a site that has room for the task still has it whichever machines {@code claims} have taken. */
+    boolean hasRoomBesideClaims(String site, Submit task, List<Submit> claims, Interval interval) {
+        SiteCursor cursor = getCursor(site, interval);
+        IntPredicate isUsable = machine -> !drains.mayBeDraining(site, machine, interval);
+        Resources claimed = claims.stream().map(Submit::getResources).reduce(Resources.ZERO, Resources::plus);
+        Resources demand =
+                task.getResources().plus(new Resources(0, 0, task.uplinkMbps() == 0 ? 0 : claimed.uplinkMbps()));
+        int machineCount = cursor.usage.getMachineCount();
+        return cursor.load.restrictToMachines(isUsable).plus(site, claimed).findBrokenRule(task, null) == null
+                && IntStream.range(0, machineCount)
+                                .filter(isUsable.and(machine -> cursor.usage.hasRoom(machine, demand)))
+                                .count()
+                        > Math.min(claims.size(), Math.max(1, machineCount / MACHINES_PER_CLAIM));
     }
 
     SiteLoad getLoad(String site, Interval interval, IntPredicate isUsable) {

@@ -13,6 +13,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -145,6 +146,19 @@ class AnswerCheckTest extends CheckerFixture {
                 .addRequest(new Offload(1000.0, "a", ORIGIN), createRefused(1100))
                 .addCrash(ORIGIN, 0, 2000, 9000)
                 .addRun("a", HOST, 0, 6000, END_MS, null);
+        assertNoViolation();
+    }
+
+    @Test
+    void loweredSlotsExcuseAMoveOnlyIfTheRestartNeededOneOfThem() {
+        record.addPreload("a", 0, 1210, Reason.SUSPENDED)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createRefused(1200))
+                .redeclareSlots(ORIGIN, 1, 1100)
+                .setCause(LedgerLine.Cause.RECOVERY)
+                .addRun("a", HOST, 0, 1500, END_MS, null)
+                .setCause(null);
+        assertBrokenRules(Rule.REFUSED_OFFLOAD_MOVED);
+        record.addPreload("b", 0, END_MS, null);
         assertNoViolation();
     }
 

@@ -5,6 +5,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 
 import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
@@ -168,6 +169,22 @@ class DurabilityCheckTest extends CheckerFixture {
         record.redeclareSlots(site, 2, reloadMs)
                 .addSubmit(1000, "a", createPlaced(2400, HOST, false))
                 .addRun("a", HOST, 0, 2300, END_MS, null);
+
+        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, MOVE_DROPPED", "3, MOVE_DROPPED", "4,"})
+    void onlyAHighWatermarkExcusesADroppedMove(int hostedCount, Rule expectedRule) {
+        record.setPolicyOfEverySite(new SitePolicy(0.6, 0.2, null, null, null, null, null))
+                .addPreload("a", 0, 1010, Reason.SUSPENDED)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPlaced(2400, HOST, false))
+                .addHold("a", HOST, 1005, 3200)
+                .addPartition(ORIGIN, 1010, 9000)
+                .addRun("a", ORIGIN, 0, 9500, END_MS, null);
+        for (int index = 0; index < hostedCount; index++) {
+            record.addRun("other-" + index, HOST, index % 3, 4000, END_MS, null);
+        }
 
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }

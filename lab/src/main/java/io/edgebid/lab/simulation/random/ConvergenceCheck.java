@@ -98,8 +98,7 @@ final class ConvergenceCheck {
 
     private void checkCounts(String site, SiteView view) {
         List<TaskView> live = tasksByOrigin.getOrDefault(site, List.of()).stream()
-                .filter(task -> task.getState() == TaskState.TASK_STATE_RUNNING
-                        || task.getState() == TaskState.TASK_STATE_PENDING)
+                .filter(SiteReader::isLive)
                 .toList();
         List<Integer> listed = Stream.<Predicate<TaskView>>of(
                         task -> task.getState() == TaskState.TASK_STATE_PENDING,

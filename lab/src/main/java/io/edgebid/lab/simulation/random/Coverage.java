@@ -68,6 +68,8 @@ public final class Coverage implements SimulationListener {
         DUPLICATE_OF_OPEN_REQUEST,
         UNKNOWN_OUTCOME_RESOLVED_BY_RETRY,
         CAPACITY_REDECLARED,
+        SHARED_CAMERA_OUTAGE,
+        PARTIAL_CAMERA_OUTAGE,
         MACHINE_QUARANTINE,
         SLOT_QUARANTINE,
         FAILURE_REPORT_TO_ANOTHER_SITE,

@@ -9,19 +9,14 @@ import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
-import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
-import io.edgebid.lab.check.Checker;
-import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Continues a run that has passed, with {@link Defects}, new tasks and more faults. It comes last because the record does
@@ -32,7 +27,7 @@ final class HealthPhase {
     /** Long enough for tasks to fail at different times. */
     private static final long SUBMISSION_PERIOD_NANOS = Timing.fromMillis(30_000);
 
-    private static final long POLL_INTERVAL_NANOS = Timing.fromMillis(5000);
+    private static final long MAX_QUARANTINE_NANOS = Timing.fromMillis(250_000);
     /** The longest backoff is 32 s, and a task may have to try several machines. */
     private static final long TIMEOUT_NANOS = Timing.fromMillis(1_200_000);
     /** Long enough for a task that works to prove it, and for the verdict to reach its earlier hosts. */
@@ -81,35 +76,15 @@ final class HealthPhase {
                     .schedule(random.nextLong(SUBMISSION_PERIOD_NANOS), () -> sendSubmission(origin, submission));
         }
         city.getEvents().advanceTime(SUBMISSION_PERIOD_NANOS);
-        return Stream.<Supplier<List<String>>>of(
-                        () -> waitUntilEmpty(this::listStuckTasks),
-                        this::listWrongQuarantines,
-                        () -> {
-                            city.listNodes()
-                                    .forEach(node -> node.getProcessModel().setFaults((_, _) -> Fault.NONE));
-                            return waitUntilEmpty(() -> ConvergenceCheck.findFailures(city, history));
-                        },
-                        () -> {
-                            return waitUntilEmpty(this::listQuarantines);
-                        },
-                        () -> Checker.findViolations(city.createRecord(history)).stream()
-                                .filter(violation -> violation.rule().isSafety())
-                                .map(Violation::toString)
-                                .toList())
-                .map(Supplier::get)
-                .filter(failures -> !failures.isEmpty())
-                .findFirst()
-                .orElse(List.of());
-    }
-
-    private List<String> waitUntilEmpty(Supplier<List<String>> findFailures) {
-        long deadlineNanos = city.getEvents().getNowNanos() + TIMEOUT_NANOS;
-        List<String> failures = findFailures.get();
-        while (!failures.isEmpty() && city.getEvents().getNowNanos() < deadlineNanos) {
-            city.getEvents().advanceTime(POLL_INTERVAL_NANOS);
-            failures = findFailures.get();
-        }
-        return failures;
+        return SiteReader.findFirstFailures(List.of(
+                () -> reader.waitUntilEmpty(this::listStuckTasks, TIMEOUT_NANOS),
+                this::listWrongQuarantines,
+                () -> {
+                    city.listNodes().forEach(node -> node.getProcessModel().setFaults((_, _) -> Fault.NONE));
+                    return reader.waitUntilEmpty(() -> ConvergenceCheck.findFailures(city, history), TIMEOUT_NANOS);
+                },
+                () -> reader.waitUntilEmpty(this::listQuarantines, MAX_QUARANTINE_NANOS),
+                () -> reader.listSafetyViolations(history)));
     }
 
     /** Lists the good tasks that are on bad hardware, or not ready, although a sound machine would admit them. */
@@ -119,9 +94,7 @@ final class HealthPhase {
             for (TaskView task : reader.listTasks(origin)) {
                 boolean failing = !task.getReady()
                         || defects.machines().contains(new Defects.SiteMachine(task.getSite(), task.getMachine()));
-                boolean live = task.getState() == TaskState.TASK_STATE_RUNNING
-                        || task.getState() == TaskState.TASK_STATE_PENDING;
-                if (live
+                if (SiteReader.isLive(task)
                         && failing
                         && task.getFailureCount() > 0
                         && !defects.isBroken(task.getSpec())

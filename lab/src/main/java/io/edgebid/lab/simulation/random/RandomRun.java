@@ -44,8 +44,10 @@ public record RandomRun(
         @Nullable RunRecord record) {
     /** About 1,000 times the mean duration of a seed. */
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
-    /** A {@link HealthPhase} takes several times as long as the rest of a run. */
+    /** A {@link HealthPhase} or an {@link OutagePhase} takes several times as long as the rest of a run. */
     private static final int HEALTH_PHASE_PERIOD = 7;
+
+    private static final int OUTAGE_PHASE_PERIOD = 11;
 
     /** Periodic snapshots, both kinds close together, and hardly any. */
     private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
@@ -118,11 +120,16 @@ public record RandomRun(
             failures.addAll(ConvergenceCheck.findFailures(city, history));
             failures.addAll(
                     HealthPhase.listUnexplainedFailures(city, record.metadata().redeclarations() != null));
-            if (failures.isEmpty() && seed % HEALTH_PHASE_PERIOD == 0) {
+            boolean hasDefects = seed % HEALTH_PHASE_PERIOD == 0;
+            if (failures.isEmpty() && (hasDefects || seed % OUTAGE_PHASE_PERIOD == 0)) {
                 setMaxStopNanos(city, Math.min(maxStopNanos, QUICK_STOP_NANOS));
                 FaultSchedule laterFaults =
                         new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
-                failures.addAll(new HealthPhase(city, random.split(), coverage).findFailures(laterFaults, history));
+                failures.addAll(
+                        hasDefects
+                                ? new HealthPhase(city, random.split(), coverage).findFailures(laterFaults, history)
+                                : new OutagePhase(city, random.split(), coverage)
+                                        .findFailures(laterFaults, settling, history));
             }
             return new RandomRun(seed, failures, coverage.listReachedNames(), record);
         } catch (RuntimeException e) {

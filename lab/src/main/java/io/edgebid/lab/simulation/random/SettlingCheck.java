@@ -53,15 +53,19 @@ final class SettlingCheck implements SimulationListener {
         EventQueue events = city.getEvents();
         long deadlineNanos = events.getNowNanos() + TIMEOUT_NANOS + MAX_WAVE_COUNT * maxStopNanos;
         while (true) {
-            List<String> failures = events.getNowNanos() - lastStartNanos < IDLE_NANOS + maxStopNanos
-                    ? List.of("oscillation: a task still started at " + lastStartNanos / 1000 + " us")
-                    : DueMoves.listDueMoves(new RunIndex(city.createRecord(history))).stream()
-                            .map("move_overdue: "::concat)
-                            .toList();
+            List<String> failures = listFailures(history);
             if (failures.isEmpty() || events.getNowNanos() >= deadlineNanos) {
                 return failures;
             }
             events.advanceTime(POLL_INTERVAL_NANOS);
         }
+    }
+
+    List<String> listFailures(List<HistoryLine> history) {
+        return city.getEvents().getNowNanos() - lastStartNanos < IDLE_NANOS + maxStopNanos
+                ? List.of("oscillation: a task still started at " + lastStartNanos / 1000 + " us")
+                : DueMoves.listDueMoves(new RunIndex(city.createRecord(history))).stream()
+                        .map("move_overdue: "::concat)
+                        .toList();
     }
 }
