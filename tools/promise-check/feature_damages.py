@@ -64,6 +64,11 @@ def backdate_faults(record):
                         for fault in select_rows(record.faults, action="kill")[-1:]]
 
 
+def place_after_failures(record):
+    update_rows(select_events(record, type="failed"), time="2020-01-01T00:00:00Z")
+    update_rows(select_events(record, type="placed"), time="2020-01-01T00:00:01Z")
+
+
 def drop_moves(record):
     """Claims that offloads that were refused had been acknowledged."""
     for answer in select_rows(select_answers(record, "offload"), outcome="refused"):
@@ -138,7 +143,7 @@ HEALTH_DAMAGES = {
     "health.needless_quarantine": lambda record: record.summary.update(broken_slots=[]),
     "health.quarantine": lambda record: delete_events(record, "quarantined"),
     "health.not_moved": repeat_events,
-    "health.sent_back": lambda record: update_rows(select_events(record, type="failed"), time="2020-01-01T00:00:00Z"),
+    "health.sent_back": place_after_failures,
 }
 POLICY_DAMAGES = {
     "policy.reserve": lambda record: update_rows(record.city.sites.values(), reserved_fraction=0.7, reserved_priority=7),

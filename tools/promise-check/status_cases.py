@@ -161,9 +161,11 @@ class CaseChecker:
         self.cluster.enable_broken_slots()
         node = self.cluster.sites[ORIGIN][0]
         self.cluster.set_broken_slots(node, slots)
-        self.submit_task("first", machine=0)
-        self.wait_until_ready("first")
-        wait_until(self.list_quarantined_machines, TIMEOUT_S)
+        for task in ("first", "second"):
+            self.require(not self.list_quarantined_machines(), "health.needless_quarantine", self.list_quarantined_machines())
+            self.submit_task(task, machine=0)
+            self.wait_until_ready(task)
+            wait_until(self.list_quarantined_machines, 8)
         machines = self.list_quarantined_machines()
         self.require(len(machines) == 1 and (expected | {"site": ORIGIN, "index": 0}).items() <= machines[0].items(),
                      "health.quarantine", expected, machines)
@@ -175,11 +177,8 @@ class CaseChecker:
             self.expect_view("status.completed", f"new-{index}", lambda view: view["state"] == "completed", 8)
             self.require(not self.list_events(f"new-{index}", "failed"), "health.quarantine_ignored", self.get_view(f"new-{index}"))
         self.cluster.set_broken_slots(node, [])
-        for index in range(20):
-            self.submit_task(f"trial-{index}", duration_s=6)
-            if wait_until(lambda: not self.list_quarantined_machines(), 3):
-                break
-        self.require(not self.list_quarantined_machines(), "health.quarantine_not_ended", self.list_quarantined_machines())
+        self.require(wait_until(lambda: not self.list_quarantined_machines(), 62), "health.quarantine_not_ended",
+                     self.list_quarantined_machines())
 
     def check_broken_site(self):
         """Every execution fails at the origin, which takes its tasks back after 8 s if it can."""
@@ -232,9 +231,7 @@ class CaseChecker:
         for site, machine in itertools.product(self.cluster.sites, range(3)):
             self.submit_task(f"healthy-{machine}", site=site, machine=machine)
         time.sleep(215)
-        machines = self.list_quarantined_machines()
-        # One outage cannot be told from broken slots on the machines that the task has just left.
-        self.require(len(machines) <= 2, "health.needless_quarantine", machines)
+        self.require(not self.list_quarantined_machines(), "health.needless_quarantine", self.list_quarantined_machines())
 
     def check_drain(self):
         """Drains a machine whose tasks load for 8 s."""

@@ -11,7 +11,7 @@ public record MachineListing(List<Machine> machines) {
      *
      * @param node the lowest machine index of its process
      * @param available its worker holds a lease
-     * @param quarantined the whole machine takes no tasks, since executions fail on it
+     * @param quarantined the whole machine takes a new task only as a last resort, since executions fail on it
      * @param quarantinedSlots null if no single slot is quarantined
      */
     public record Machine(

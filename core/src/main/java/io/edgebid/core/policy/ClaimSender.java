@@ -64,12 +64,16 @@ public final class ClaimSender {
     }
 
     public void handleQuotes(String site, ClaimQuotes reply) {
-        quotesBySite.replace(site, reply.getQuotesList());
+        List<ClaimQuote> previous = quotesBySite.replace(site, reply.getQuotesList());
+        if (previous != null && previous.isEmpty() && reply.getQuotesCount() > 0) {
+            dueNanos = Timing.NEVER;
+        }
     }
 
     void recordRefusal(TaskRecord task, RefusalReason reason) {
         // Nothing yields to the lowest priority.
         if (!task.hasPlacement() && task.getSpec().getPriority() > 0) {
+            dueNanos = pendingTasks.containsKey(task.getSpec().getId()) ? dueNanos : Timing.NEVER;
             pendingTasks.computeIfAbsent(task.getSpec().getId(), _ -> new PendingTask()).canLeave =
                     reason != RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
         }

@@ -67,9 +67,12 @@ final class OutagePhase {
         List<HistoryLine> history = new ArrayList<>(earlierHistory);
         return SiteReader.findFirstFailures(List.of(
                 () -> reader.waitUntilEmpty(this::listFailingTasks, RECOVERY_TIMEOUT_NANOS),
+                this::recallTasks,
                 this::fillFreeSlots,
-                () -> recallTasks(history),
-                () -> reader.waitUntilEmpty(() -> settling.listFailures(history), PENALTY_TIMEOUT_NANOS),
+                () -> {
+                    history.add(drainSite(drawElement(random, reader.listSiteIds())));
+                    return reader.waitUntilEmpty(() -> settling.listFailures(history), PENALTY_TIMEOUT_NANOS);
+                },
                 () -> ConvergenceCheck.findFailures(city, history),
                 () -> reader.listSafetyViolations(history)));
     }
@@ -90,7 +93,7 @@ final class OutagePhase {
         for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
             String origin = drawElement(random, reader.listSiteIds());
             // The lowest priority claims nothing, which the checker could not know of.
-            ClientRequest submission = createSubmission(0, 200).build();
+            ClientRequest submission = createSubmission(0, 200, 3_600_000).build();
             city.getEvents()
                     .schedule(random.nextLong(durationNanos), () -> city.sendRequest(origin, submission, _ -> {}));
         }
@@ -107,7 +110,7 @@ final class OutagePhase {
                 .toList();
     }
 
-    /** Submits a task for each free slot, with a priority that no reserve or claim holds back, and cancels them again. */
+    /** Submits a short task for each free slot, with a priority that no reserve or claim holds back. */
     private List<String> fillFreeSlots() {
         List<String> failures = new ArrayList<>();
         for (String site : reader.listSiteIds()) {
@@ -116,15 +119,12 @@ final class OutagePhase {
                     .mapToLong(MachineView::getFreeAcceleratorSlots)
                     .filter(count -> count > 0)
                     .sum();
-            List<Answer> answers = new ArrayList<>();
-            while (answers.size() < slotCount) {
-                answers.add(reader.callSite(site, createSubmission(9, 1)).getAnswer());
-            }
-            for (Answer answer : answers) {
-                if (answer.getOutcome() == Outcome.OUTCOME_PLACED) {
-                    reader.callSite(site, ClientRequest.newBuilder().setCancelTaskId(answer.getTaskId()));
-                } else if (answer.getCandidatesCount() == 0
-                        || !SHORTAGES.contains(answer.getCandidates(0).getReason())) {
+            for (int index = 0; index < slotCount; index++) {
+                Answer answer =
+                        reader.callSite(site, createSubmission(9, 1, 2000)).getAnswer();
+                if (answer.getOutcome() != Outcome.OUTCOME_PLACED
+                        && (answer.getCandidatesCount() == 0
+                                || !SHORTAGES.contains(answer.getCandidates(0).getReason()))) {
                     failures.add("refused_beside_room: site %s answered {%s}".formatted(site, formatMessage(answer)));
                 }
             }
@@ -132,8 +132,8 @@ final class OutagePhase {
         return failures;
     }
 
-    /** Recalls half of the remote tasks, which leaves the rest to return, and then starts a drain. */
-    private List<String> recallTasks(List<HistoryLine> history) {
+    /** Recalls half of the remote tasks, which leaves the rest to return. */
+    private List<String> recallTasks() {
         List<String> failures = new ArrayList<>();
         for (String origin : reader.listSiteIds()) {
             for (TaskView task : reader.listTasks(origin)) {
@@ -154,19 +154,21 @@ final class OutagePhase {
                 }
             }
         }
-        String site = drawElement(random, reader.listSiteIds());
+        return failures;
+    }
+
+    private HistoryLine drainSite(String site) {
         long sentUs = city.getEvents().getNowUs();
         reader.callSite(
                 site,
                 ClientRequest.newBuilder().setDrain(DrainRequest.newBuilder().setDraining(true)));
-        history.add(HistoryLine.ofRequest(
+        return HistoryLine.ofRequest(
                 new WorkloadEvent.Drain(0.0, site, null),
                 sentUs,
-                HistoryLine.Answer.of(city.getEvents().getNowUs(), RequestOutcome.OK, null)));
-        return failures;
+                HistoryLine.Answer.of(city.getEvents().getNowUs(), RequestOutcome.OK, null));
     }
 
-    private ClientRequest.Builder createSubmission(int priority, double latencyLimitMs) {
+    private ClientRequest.Builder createSubmission(int priority, double latencyLimitMs, long durationMs) {
         String id = "outage-" + taskCount++;
         return ClientRequest.newBuilder()
                 .setIdempotencyKey(id)
@@ -177,7 +179,7 @@ final class OutagePhase {
                                 .setAcceleratorSlots(1)
                                 .setMemoryMib(1)
                                 .setLatencyLimitMs(latencyLimitMs)
-                                .setDurationMs(3_600_000)
+                                .setDurationMs(durationMs)
                                 .setPriority(priority)));
     }
 }
