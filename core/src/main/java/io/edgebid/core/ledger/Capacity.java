@@ -169,7 +169,15 @@ public final class Capacity {
             Machine machine = site.machines().get(index);
             long slots = machine.acceleratorSlots() - usage.slots[index] - demand.acceleratorSlots();
             long memoryMib = machine.memoryMib() - usage.memoryMib[index] - demand.memoryMib();
-            if (slots < 0
+            if (slots < 0) {
+                continue;
+            }
+            double remainder = memoryMib < 0
+                    ? Double.MAX_VALUE
+                    : (double) slots / Math.max(1, machine.acceleratorSlots())
+                            + (double) memoryMib / Math.max(1, machine.memoryMib());
+            // Eligibility costs most, so it is tested only where it can change the result.
+            if ((bestIndex >= 0 && remainder >= bestRemainder)
                     || usage.taskCounts[index] >= MAX_TASKS_PER_MACHINE
                     || isDraining(index)
                     || !isEligible.test(index)) {
@@ -177,11 +185,7 @@ public final class Capacity {
             }
             if (memoryMib < 0) {
                 reason = DeclineReason.DECLINE_REASON_MEMORY;
-                continue;
-            }
-            double remainder = (double) slots / Math.max(1, machine.acceleratorSlots())
-                    + (double) memoryMib / Math.max(1, machine.memoryMib());
-            if (remainder < bestRemainder) {
+            } else {
                 bestRemainder = remainder;
                 bestIndex = index;
             }
