@@ -29,7 +29,7 @@ public final class FailureHistories {
      *
      * @param elapsedMs the task's running time
      * @param maxRunMs an upper bound on this execution's share of it
-     * @param failedReturn an automatic return started it, and it never worked
+     * @param failedMove an automatic return or shed started it, and it never worked
      */
     public record Failure(
             Position position,
@@ -37,7 +37,7 @@ public final class FailureHistories {
             long fencingToken,
             long elapsedMs,
             long maxRunMs,
-            boolean failedReturn,
+            boolean failedMove,
             String cause) {}
 
     private FailureHistories() {}
@@ -50,8 +50,8 @@ public final class FailureHistories {
         FailureHistory.Builder next = history.getFailureCount() > 0 && sinceFailureMs < Uptime.STABLE_DURATION_MS
                 ? history.toBuilder()
                 : FailureHistory.newBuilder().setEvaluated(stable);
-        if (failure.failedReturn()) {
-            next.setFailedReturnCount(Math.min(history.getFailedReturnCount() + 1, MAX_DOUBLING_COUNT));
+        if (failure.failedMove()) {
+            next.setFailedMoveCount(Math.min(history.getFailedMoveCount() + 1, MAX_DOUBLING_COUNT));
         }
         addLocation(next, failure);
         return next.setFencingToken(failure.fencingToken())
@@ -76,9 +76,9 @@ public final class FailureHistories {
         if (stable || uptime.provesHealth(history.getLongestRunMs())) {
             next.setEvaluated(true);
         }
-        long penaltyMs = Uptime.STABLE_DURATION_MS << Math.min(history.getFailedReturnCount(), MAX_DOUBLING_COUNT);
+        long penaltyMs = Uptime.STABLE_DURATION_MS << Math.min(history.getFailedMoveCount(), MAX_DOUBLING_COUNT);
         if (runMs >= penaltyMs
-                || (history.getFailedReturnCount() == 0 && uptime.provesHealth(0) && isOwnFault(history, position))) {
+                || (history.getFailedMoveCount() == 0 && uptime.provesHealth(0) && isOwnFault(history, position))) {
             next.clearLocations().clearWidespread().setEvaluated(true);
         }
         return next.build();

@@ -25,6 +25,8 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
         long firstElapsedMs = progress == null || executions.isInherited(reservation) ? 0 : progress.firstElapsedMs();
         boolean worked = progress != null
                 && progress.getUptime().provesHealth(reservation.getFailures().getLongestRunMs());
+        boolean automatic = reservation.getCause() == MoveCause.MOVE_CAUSE_RETURN
+                || reservation.getCause() == MoveCause.MOVE_CAUSE_WATERMARK;
         FailureHistory history = FailureHistories.recordFailure(
                 reservation.getFailures(),
                 new FailureHistories.Failure(
@@ -33,9 +35,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                         FencingToken.of(reservation.getEpoch(), reservation.getStartCount()),
                         elapsedMs,
                         elapsedMs - firstElapsedMs,
-                        reservation.getCause() == MoveCause.MOVE_CAUSE_RETURN
-                                && reservation.getStartCount() == 1
-                                && !worked,
+                        automatic && reservation.getStartCount() == 1 && !worked,
                         status.getFailure()));
         if (history.getFailureCount() == 1 && !history.getEvaluated()) {
             quarantines.recordFailure(reservation.getMachine(), status.getExecutionId(), status.getSlotsList());

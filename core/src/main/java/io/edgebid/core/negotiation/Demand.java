@@ -73,11 +73,16 @@ public record Demand(
         return placed && cause != MoveCause.MOVE_CAUSE_FAILURE;
     }
 
-    /** Returns whether a site that declined for {@code reason} takes the task as a last resort. A failing one gains nothing by that. */
+    /** Returns whether a site that declined for {@code reason} takes the task as a last resort. */
     public static boolean allowsLastResort(@Nullable DeclineReason reason, AnnouncementOrBuilder terms) {
-        return reason == DeclineReason.DECLINE_REASON_FAILED
-                ? terms.getCause() != MoveCause.MOVE_CAUSE_FAILURE
-                : reason == DeclineReason.DECLINE_REASON_QUARANTINED && !terms.getRunning();
+        if (reason != DeclineReason.DECLINE_REASON_FAILED) {
+            return reason == DeclineReason.DECLINE_REASON_QUARANTINED && !terms.getRunning();
+        }
+        // A failing task would gain nothing, and a working one should not take the risk for another's sake.
+        return switch (terms.getCause()) {
+            case MOVE_CAUSE_FAILURE, MOVE_CAUSE_WATERMARK, MOVE_CAUSE_MAKE_ROOM -> false;
+            default -> true;
+        };
     }
 
     public boolean allowsSite(Site site) {

@@ -77,7 +77,7 @@ class FailureHistoriesTest {
     }
 
     @Test
-    void penaltyEndsAfterAMinuteWhichDoublesWithEachFailedReturn() {
+    void penaltyEndsAfterAMinuteWhichDoublesWithEachFailedMove() {
         recordFailure(0);
         for (long penaltyMs : List.of(60_000, 120_000, 240_000)) {
             assertThat(runFor(penaltyMs - 1, createPosition(1)).getLocationsList())
@@ -127,7 +127,7 @@ class FailureHistoriesTest {
         recordFailure(createPosition(machine, slots), 100, false);
     }
 
-    private void recordFailure(Position position, long runMs, boolean failedReturn) {
+    private void recordFailure(Position position, long runMs, boolean failedMove) {
         long sequenceNumber = history.getFencingToken() + 1;
         history = FailureHistories.recordFailure(
                 history,
@@ -137,7 +137,7 @@ class FailureHistoriesTest {
                         sequenceNumber,
                         history.getElapsedMs() + runMs,
                         runMs,
-                        failedReturn,
+                        failedMove,
                         "exited"));
     }
 

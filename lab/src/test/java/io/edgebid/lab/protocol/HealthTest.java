@@ -198,6 +198,21 @@ class HealthTest extends AbstractProtocolTest {
     }
 
     @Test
+    void overloadedHostDoesNotShedATaskToWhereItFailed() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, new SitePolicy(null, null, null, null, null, 1.0, null)))
+                .addSite(createSiteWithPolicy(HOST, 1, new SitePolicy(0.5, null, null, null, null, null, null)))
+                .startCity();
+        injectFault(ORIGIN, (_, _) -> true);
+        city.submitTask(ORIGIN, createTask(TASK));
+
+        city.advanceMillis(170_000);
+
+        // One try after the first minute, which doubles the penalty.
+        assertExecutionSites(TASK, ORIGIN, ORIGIN, HOST, ORIGIN, ORIGIN, HOST);
+    }
+
+    @Test
     void pendingTaskWithNoAlternativeReturnsToWhereItFailed() {
         city = CityFixture.builder()
                 .addSite(createSiteWithOneWorker(ORIGIN, 4))
