@@ -75,13 +75,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (context.getAge(activeNanos) < Timing.READINESS_TIMEOUT) {
             return false;
         }
-        for (String host : tasks.listHosts()) {
-            if (context.isLocal(host)) {
-                updatePlacements(host, ReportedStatus::markUnobserved);
-            } else {
-                markUnreachable(host, activeNanos == Timing.NEVER ? 0 : context.getAge(activeNanos));
-            }
-        }
+        tasks.listHosts().forEach(host -> updatePlacements(host, ReportedStatus::markUnobserved));
         return true;
     }
 
@@ -200,10 +194,6 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     @Override
     public void onHostSilent(String host, long silenceNanos) {
         preparations.handleSilentSite(host);
-        markUnreachable(host, silenceNanos);
-    }
-
-    private void markUnreachable(String host, long silenceNanos) {
         long sinceUnixMillis = events.getUnixMillis() - (long) Timing.toMillis(silenceNanos);
         updatePlacements(
                 host, placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(host)));

@@ -72,12 +72,12 @@ final class ReportedStatus {
                 .build();
     }
 
-    /** Withdraws the readiness of a task that runs at its origin, until its worker reports again. */
+    /** Withdraws the readiness of a task until its worker or host reports again. The silence was the origin's own. */
     static Placement markUnobserved(Placement placement) {
         return placement.getReady()
                 ? placement.toBuilder()
                         .setReady(false)
-                        .setNotReadyReason("its site has had no leader")
+                        .setNotReadyReason("its origin has had no leader")
                         .build()
                 : placement;
     }

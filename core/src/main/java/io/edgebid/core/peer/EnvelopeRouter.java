@@ -53,10 +53,10 @@ public final class EnvelopeRouter {
                 peers.addQueueingDelay(silenceNanos - peer.getRtt().getMedianNanos());
             }
             if (envelope.getEchoDelayNanos() <= MAX_ECHO_DELAY) {
-                long rttNanos = Math.max(
-                        0, arrivalNanos - echo.getNanos() - Timing.subtractDrift(envelope.getEchoDelayNanos()));
-
-                peer.getRtt().addSample(echo.getNanos(), rttNanos, newer && hasProbeReply(envelope));
+                long delayNanos = Timing.subtractDrift(envelope.getEchoDelayNanos());
+                long rttNanos = Math.max(0, arrivalNanos - echo.getNanos() - delayNanos);
+                long driftMarginNanos = envelope.getEchoDelayNanos() - delayNanos;
+                peer.getRtt().addSample(echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope));
             }
         }
         return previousTerm == 0

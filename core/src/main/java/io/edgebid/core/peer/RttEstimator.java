@@ -29,9 +29,13 @@ public final class RttEstimator {
     /** Suffix minima of the samples: each is lower than all that follow it. */
     private final Deque<Sample> recent = new ArrayDeque<>();
 
+    /** The latest probe samples, outliers too, without their margin for clock drift. */
+    private final Deque<Long> probeSamples = new ArrayDeque<>();
+
     private int sampleCount;
     private long minimum;
     private long median;
+    private long lowerQuartile;
     private long upperBound = Long.MAX_VALUE;
 
     public boolean isMeasured() {
@@ -45,6 +49,14 @@ public final class RttEstimator {
     /** Returns the median to 0.01 ms. */
     public double getMedianMillis() {
         return Math.round(median / 1e4) / 100.0;
+    }
+
+    /**
+     * Returns a round trip that the link itself exceeds most of the time. A sample can still contain queueing delay, which only
+     * adds to it, so this and not the median shows that a link has become too slow.
+     */
+    public long getLowerBoundNanos() {
+        return Math.min(median, lowerQuartile);
     }
 
     /** Returns a value that the mean is very unlikely to exceed; {@code Long.MAX_VALUE} until the link is measured. */
@@ -94,8 +106,19 @@ public final class RttEstimator {
         return outliers.size();
     }
 
-    /** Only probe samples enter the window: the others come in bursts, when queueing delay is highest. */
     void addSample(long startNanos, long rttNanos, boolean probe) {
+        addSample(startNanos, rttNanos, 0, probe);
+    }
+
+    /**
+     * Only probe samples enter the window: the others come in bursts, when queueing delay is highest.
+     *
+     * @param driftMarginNanos the part of {@code rttNanos} that allows for a fast clock at the peer
+     */
+    void addSample(long startNanos, long rttNanos, long driftMarginNanos, boolean probe) {
+        if (probe) {
+            addProbeSample(rttNanos - driftMarginNanos);
+        }
         if (recent.isEmpty() || startNanos >= recent.getLast().startNanos()) {
             while (!recent.isEmpty() && recent.getLast().rttNanos() >= rttNanos) {
                 recent.removeLast();
@@ -128,7 +151,10 @@ public final class RttEstimator {
     }
 
     void importWindowMicros(List<Integer> samplesMicros) {
-        samplesMicros.forEach(micros -> addToWindow(micros * 1000L));
+        for (int micros : samplesMicros) {
+            addToWindow(micros * 1000L);
+            addProbeSample(micros * 1000L);
+        }
         if (isMeasured()) {
             sampleCount = SETTLED_SAMPLE_COUNT;
         }
@@ -136,6 +162,24 @@ public final class RttEstimator {
 
     private long getToleranceNanos() {
         return 4 * (median - minimum) + NOISE;
+    }
+
+    private void addProbeSample(long rttNanos) {
+        if (probeSamples.size() == WINDOW_SIZE) {
+            probeSamples.removeFirst();
+        }
+        probeSamples.addLast(rttNanos);
+        lowerQuartile = sortSamples(probeSamples)[(probeSamples.size() - 1) / 4];
+    }
+
+    private static long[] sortSamples(Deque<Long> samples) {
+        long[] sorted = new long[samples.size()];
+        int index = 0;
+        for (long sample : samples) {
+            sorted[index++] = sample;
+        }
+        Arrays.sort(sorted);
+        return sorted;
     }
 
     private void addOutlier(long rttNanos) {
@@ -153,12 +197,7 @@ public final class RttEstimator {
         }
         window.addLast(rttNanos);
         sampleCount = Math.min(sampleCount + 1, SETTLED_SAMPLE_COUNT);
-        long[] sorted = new long[window.size()];
-        int index = 0;
-        for (long sample : window) {
-            sorted[index++] = sample;
-        }
-        Arrays.sort(sorted);
+        long[] sorted = sortSamples(window);
         minimum = sorted[0];
         median = sorted[sorted.length / 2];
         if (isMeasured()) {

@@ -113,7 +113,9 @@ public final class MovePlanner {
         tasks.listPending().forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_RECOVERY));
         for (String host : tasks.listHosts()) {
             if (!context.isLocal(host)) {
-                tasks.listWithLimitUnder(host, peers.getPeer(host).getRtt().getMedianMillis())
+                tasks.listWithLimitUnder(
+                                host,
+                                Timing.toMillis(peers.getPeer(host).getRtt().getLowerBoundNanos()))
                         .forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_LATENCY));
             }
         }

@@ -36,10 +36,27 @@ class RttEstimatorTest {
     }
 
     @Test
+    void lowerBoundIgnoresDelayInMostSamplesAndTheMarginForDrift() {
+        for (int round = 0; round < 4; round++) {
+            addProbes(3, 80);
+            addProbes(1, 10);
+        }
+        assertThat(estimator.getMedianMillis()).isEqualTo(80);
+        assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(10));
+
+        for (int index = 0; index < 16; index++) {
+            estimator.addSample(nowNanos + index, fromMillis(15), fromMillis(5), true);
+        }
+        assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(15));
+        assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(10));
+    }
+
+    @Test
     void followsALinkThatChanges() {
         addProbes(16, 10);
         addProbes(16, 80);
         assertThat(estimator.getMedianMillis()).isEqualTo(80);
+        assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(80));
 
         addProbes(1, 10);
         assertThat(estimator.isSettled()).isFalse();

@@ -137,10 +137,7 @@ class UnreachableHostTest extends AbstractProtocolTest {
     void originThatHadNoLeaderSaysReadyOnlyAfterHearingFromTheHost(int pausedCount, int pauseMs) {
         city.submitTask(ORIGIN, createTask("local"));
         awaitReady("local");
-        List<SimulatedNode> paused = city.listNodes(ORIGIN).stream()
-                .sorted(Comparator.comparing(node -> !node.equals(city.getLeader(ORIGIN))))
-                .limit(pausedCount)
-                .toList();
+        List<SimulatedNode> paused = listLeaderFirst().subList(0, pausedCount);
 
         paused.forEach(SimulatedNode::pause);
         // One renewal waits in the buffers of the paused nodes.
@@ -153,6 +150,37 @@ class UnreachableHostTest extends AbstractProtocolTest {
         city.healCuts();
         awaitReady(TASK);
         awaitReady("local");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 2100", "3, 2100", "3, 8000"})
+    void originsOwnPauseIsNotBlamedOnTheHost(int pausedCount, int pauseMs) {
+        List<SimulatedNode> paused = listLeaderFirst().subList(0, pausedCount);
+
+        paused.forEach(SimulatedNode::pause);
+        city.advanceMillis(pauseMs);
+        paused.forEach(SimulatedNode::resume);
+        city.advanceMillis(5000);
+
+        assertThat(listEventKinds(TASK)).doesNotContain(EVENT_KIND_HOST_UNREACHABLE, EVENT_KIND_HOST_REACHABLE);
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+    }
+
+    @Test
+    void hostThatWasCutOffDuringTheOriginsPauseIsUnreachable() {
+        city.listNodes(ORIGIN).forEach(SimulatedNode::pause);
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(2100);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::resume);
+        city.advanceMillis(3000);
+
+        assertThat(listEventKinds(TASK)).endsWith(EVENT_KIND_HOST_UNREACHABLE);
+    }
+
+    private List<SimulatedNode> listLeaderFirst() {
+        return city.listNodes(ORIGIN).stream()
+                .sorted(Comparator.comparing(node -> !node.equals(city.getLeader(ORIGIN))))
+                .toList();
     }
 
     @Test

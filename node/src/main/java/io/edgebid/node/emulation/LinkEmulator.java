@@ -36,23 +36,27 @@ public final class LinkEmulator {
         return !files.getCurrentModel().isDropped(self, destination);
     }
 
-    /** Returns the time that a frame sent now must carry to {@link #deliverFrame}. */
-    public long readSendTime() {
-        return System.nanoTime();
+    public boolean hasSharedClock() {
+        return sharedClock;
     }
 
-    /** Passes {@code frame} to {@code receiver} after the link's delay and after the sender's earlier frames. */
-    public void deliverFrame(NodeId sender, Frame frame, long sentNanos, FrameReceiver receiver) {
+    /**
+     * Passes {@code frame} to {@code receiver} after the link's delay and after the sender's earlier frames.
+     *
+     * @param sentNanos the sender's {@link System#nanoTime}, if the clock is shared
+     * @param arrivalNanos when the real link delivered it, as {@link FrameReceiver} would get it
+     */
+    public void deliverFrame(NodeId sender, Frame frame, long sentNanos, long arrivalNanos, FrameReceiver receiver) {
         LinkModel model = files.getCurrentModel();
         if (model.isCut(sender, self)) {
             return;
         }
         long nowNanos = System.nanoTime();
+        long clockOffsetNanos = loop.nanoTime() - nowNanos;
         // Counting from the send time keeps the real transit and wake-up out of the emulated delay.
-        long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : nowNanos;
+        long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : arrivalNanos - clockOffsetNanos;
         long dueNanos = startNanos + model.drawDelayNanos(self.site(), sender.site(), random);
         Deque<DelayedFrame> queue = delayedFramesBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
-        long clockOffsetNanos = loop.nanoTime() - nowNanos;
         if (queue.isEmpty() && dueNanos <= nowNanos) {
             receiver.receive(sender, frame, dueNanos + clockOffsetNanos);
         } else if (queue.size() < MAX_DELAYED_FRAME_COUNT) {

@@ -9,8 +9,8 @@ public interface FrameReceiver {
     /**
      * Handles a frame from {@code sender}, whose identity the network has authenticated.
      *
-     * @param arrivalNanos on the event loop's clock, no earlier than when the link delivered the frame. Round trips are
-     *     measured with it, so that time spent waiting for the processor does not count as distance
+     * @param arrivalNanos on the event loop's clock, no earlier than when the link would have delivered the frame had it
+     *     left at once. Round trips are measured with it, so that neither end's wait for its processor counts as distance
      */
     void receive(NodeId sender, Frame frame, long arrivalNanos);
 }

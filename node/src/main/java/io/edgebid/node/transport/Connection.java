@@ -30,6 +30,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Transport transport;
     private final Channel channel;
     private final SslHandler tlsHandler;
+    private final ArrivalClock arrivalClock;
     private final @Nullable Peer dialedPeer;
     private @Nullable Peer authenticatedPeer;
     private boolean closed;
@@ -39,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.transport = transport;
         this.channel = channel;
         this.dialedPeer = dialedPeer;
+        arrivalClock = new ArrivalClock(channel, transport::readClock);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (channel instanceof EpollSocketChannel socket) {
             socket.config()
@@ -101,7 +103,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (sender.isInSite()
                 || received.frame().hasEnvelope()
                 || received.frame().hasBlobTransfer()) {
-            transport.onFrameReceived(sender.getId(), received);
+            transport.onFrameReceived(sender.getId(), received, arrivalClock.getArrivalNanos());
         } else {
             rejectPeer("another site may send only envelopes and blobs, got "
                     + received.frame().getBodyCase());
@@ -136,6 +138,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Peer peer = authorizePeer();
         if (peer != null) {
             authenticatedPeer = peer;
+            if (!peer.isInSite() && !peer.isForBlobs() && !transport.hasSharedClock()) {
+                arrivalClock.enableTimestamps(channel);
+            }
             transport.onHandshakeEnded(this);
             transport.onConnected(peer, this);
         }

@@ -18,14 +18,34 @@ final class FrameCodec extends ByteToMessageDecoder {
 
     static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
+    private static final long MAX_QUEUEING_NANOS = 1_000_000_000;
+
     private boolean failed;
 
-    /** {@code sentNanos} is meaningful only to link emulation, and 0 without it. */
-    record ReceivedFrame(Frame frame, long sentNanos) {}
+    /**
+     * A positive {@code sentNanos} is a time on the clock that an emulated city shares. Otherwise it is relative to when the
+     * sender wrote the frame to its socket.
+     */
+    record ReceivedFrame(Frame frame, long sentNanos) {
+        long getQueueingNanos() {
+            return -Math.clamp(sentNanos, -MAX_QUEUEING_NANOS, 0);
+        }
+    }
 
+    /** {@code sentNanos} is a time on the shared clock, or a negated one for {@link #writeQueueingDelays}. */
     static void writeFrame(ByteBuf output, Frame frame, long sentNanos) {
         byte[] body = frame.toByteArray();
         output.writeInt(body.length).writeLong(sentNanos).writeBytes(body);
+    }
+
+    /** Makes each negated send time in {@code messages} relative to {@code nowNanos}. */
+    static void writeQueueingDelays(ByteBuf messages, long nowNanos) {
+        for (int index = 0; index < messages.writerIndex(); index += HEADER_BYTES + messages.getInt(index)) {
+            long sentNanos = messages.getLong(index + Integer.BYTES);
+            if (sentNanos < 0) {
+                messages.setLong(index + Integer.BYTES, -sentNanos - nowNanos);
+            }
+        }
     }
 
     @Override

@@ -102,6 +102,7 @@ final class Peer {
         }
         queue = null;
         if (connection.getChannel().isWritable()) {
+            FrameCodec.writeQueueingDelays(messages, loop.nanoTime());
             connection.writeMessages(messages);
         } else {
             messages.release();

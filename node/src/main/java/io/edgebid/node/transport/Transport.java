@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
 import io.edgebid.node.emulation.LinkEmulator;
@@ -126,10 +127,8 @@ public final class Transport implements Network {
         } else if (frame.getSerializedSize() > FrameLimits.MAX_FRAME_BYTES) {
             logWarning("dropped a " + frame.getBodyCase() + " frame to " + destination + ": it must be at most "
                     + FrameLimits.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
-        } else if (emulator == null) {
-            queueFrame(peer, frame, 0);
-        } else if (emulator.canSend(destination)) {
-            queueFrame(peer, frame, emulator.readSendTime());
+        } else if (emulator == null || emulator.canSend(destination)) {
+            queueFrame(peer, frame, hasSharedClock() ? System.nanoTime() : -loop.nanoTime());
         }
     }
 
@@ -193,14 +192,24 @@ public final class Transport implements Network {
         return peer;
     }
 
-    void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received) {
+    void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received, long socketNanos) {
+        // When it would have arrived if the sender had written it at once.
+        long arrivalNanos = socketNanos - Timing.subtractDrift(received.getQueueingNanos());
         loop.runTask(() -> {
             if (emulator == null) {
-                receiver.receive(sender, received.frame(), loop.nanoTime());
+                receiver.receive(sender, received.frame(), arrivalNanos);
             } else {
-                emulator.deliverFrame(sender, received.frame(), received.sentNanos(), receiver);
+                emulator.deliverFrame(sender, received.frame(), received.sentNanos(), arrivalNanos, receiver);
             }
         });
+    }
+
+    long readClock() {
+        return loop.nanoTime();
+    }
+
+    boolean hasSharedClock() {
+        return emulator != null && emulator.hasSharedClock();
     }
 
     void onHandshakeEnded(Connection connection) {

@@ -102,7 +102,8 @@ final class TestNetwork implements AutoCloseable {
         return credentials;
     }
 
-    record Delivery(NodeId sender, Frame frame, long timeNanos) {}
+    /** The times are those of {@link System#nanoTime}. */
+    record Delivery(NodeId sender, Frame frame, long timeNanos, long arrivalNanos) {}
 
     final class TestNode {
         final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
@@ -121,8 +122,11 @@ final class TestNetwork implements AutoCloseable {
                     new Transport(id, entries, loop, tls, emulator, warnings::add, host -> resolver.resolveHost(host));
             int port = entries.containsKey(id) ? entries.get(id).address().getPort() : 0;
             Channel listener = transport.bindListener(
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-                    (sender, frame, _) -> deliveries.add(new Delivery(sender, frame, System.nanoTime())));
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port), (sender, frame, arrivalNanos) -> {
+                        long ageNanos = loop.nanoTime() - arrivalNanos;
+                        long nowNanos = System.nanoTime();
+                        deliveries.add(new Delivery(sender, frame, nowNanos, nowNanos - ageNanos));
+                    });
             port = ((InetSocketAddress) listener.localAddress()).getPort();
             entries.putIfAbsent(id, new PeerEntry(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0));
             listener.config().setAutoRead(true);

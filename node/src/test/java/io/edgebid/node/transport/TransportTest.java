@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,8 @@ class TransportTest {
 
     private static void expectMessage(Socket socket, Frame frame) throws IOException {
         byte[] expected = encodeMessage(frame);
-        assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+        ByteBuffer actual = ByteBuffer.wrap(socket.getInputStream().readNBytes(expected.length));
+        assertThat(actual.getLong(Integer.BYTES)).as("relative send time").isNotPositive();
+        assertThat(actual.putLong(Integer.BYTES, 0).array()).isEqualTo(expected);
     }
 }
