@@ -14,6 +14,9 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
     public static final int VOTER_COUNT = 3;
     public static final int MAX_MACHINE_COUNT = 1_000;
 
+    /** One voter then sends the largest checkpoint within a second. */
+    private static final int MIN_DEFAULT_CHECKPOINT_RATE_MBPS = 30;
+
     public Site {
         machines = List.copyOf(machines);
     }
@@ -49,6 +52,12 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
             padded.add(Machine.createAbsent(padded.size()));
         }
         return new Site(id, district, uplinkMbps, padded, policy);
+    }
+
+    /** Returns the site's rate for large checkpoints. The default leaves half of the uplink to other traffic. */
+    public long resolveCheckpointRateMbps() {
+        Integer rateMbps = policy.checkpointRateMbps();
+        return rateMbps != null ? rateMbps : Math.max(MIN_DEFAULT_CHECKPOINT_RATE_MBPS, uplinkMbps / 2);
     }
 
     public Resources sumCapacity() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservedFraction kept free for tasks whose priority is at least {@code reservedPriority}
  * @param hostingFraction the most that the tasks of other origins may take
  * @param moveCooldownS how long after a move the site's policy leaves one of its tasks where it is
+ * @param checkpointRateMbps the most that the site sends to other sites in large checkpoints
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -19,7 +20,8 @@ public record SitePolicy(
         @Nullable Integer reservedPriority,
         @Nullable Double hostingFraction,
         @Nullable Double moveCooldownS,
-        @Nullable Double returnsPerSecond) {
+        @Nullable Double returnsPerSecond,
+        @Nullable Integer checkpointRateMbps) {
     public static final SitePolicy NONE = new SitePolicy(null, null, null, null, null, null, null);
 
     private static final double DEFAULT_LOW_TO_HIGH_RATIO = 0.85;
@@ -27,6 +29,7 @@ public record SitePolicy(
     private static final double DEFAULT_RETURNS_PER_SECOND = 10;
 
     public SitePolicy {
+        checkRange("checkpoint_rate_mbps", checkpointRateMbps, 1, 100_000);
         checkRange("high_watermark", highWatermark, 0, 1);
         checkRange("low_watermark", lowWatermark, 0, Objects.<Number>requireNonNullElse(highWatermark, 1));
         checkRange("reserved_fraction", reservedFraction, 0, 1);
@@ -37,6 +40,26 @@ public record SitePolicy(
         if ((reservedFraction == null) != (reservedPriority == null)) {
             throw new IllegalArgumentException("reserved_fraction and reserved_priority must be set together");
         }
+    }
+
+    /** Creates a policy for the placement of tasks alone. */
+    public SitePolicy(
+            @Nullable Double highWatermark,
+            @Nullable Double lowWatermark,
+            @Nullable Double reservedFraction,
+            @Nullable Integer reservedPriority,
+            @Nullable Double hostingFraction,
+            @Nullable Double moveCooldownS,
+            @Nullable Double returnsPerSecond) {
+        this(
+                highWatermark,
+                lowWatermark,
+                reservedFraction,
+                reservedPriority,
+                hostingFraction,
+                moveCooldownS,
+                returnsPerSecond,
+                null);
     }
 
     private static void checkRange(String name, @Nullable Number value, int minimum, Number maximum) {

@@ -247,7 +247,18 @@ public final class MoveCoordinator {
     }
 
     private Demand createDemand(TaskRecord task, MoveCause cause, long startNanos) {
-        return Demand.ofTask(task, cause, context.getSiteId(), startNanos + Timing.DECISION_DEADLINE);
+        // A task at its origin has its periodic checkpoints in its reservation alone.
+        Reservation local = context.isLocal(task.getPlacement().getSite())
+                ? context.getLedger()
+                        .getReservations()
+                        .findByHoldId(task.getPlacement().getHoldId())
+                : null;
+        TaskRecord current = local != null
+                        && local.getCheckpoint().hasBlob()
+                                != task.getCheckpoint().hasBlob()
+                ? task.toBuilder().setCheckpoint(local.getCheckpoint()).build()
+                : task;
+        return Demand.ofTask(current, cause, context.getSiteId(), startNanos + Timing.DECISION_DEADLINE);
     }
 
     private void start(Move move) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
@@ -106,7 +107,10 @@ public final class Evictions {
         }
         TaskRecord task =
                 context.getLedger().getTasks().findById(reservation.getSpec().getId());
-        return task != null && planner.findObstacle(task, cause) == null;
+        // A checkpoint that is too large may stay so, and the drain then lists the refusal.
+        return task != null
+                && (planner.findObstacle(task, cause) == null
+                        || (cause == MoveCause.MOVE_CAUSE_DRAIN && Checkpoints.isTooLarge(task.getCheckpointError())));
     }
 
     boolean isOpen(Reservation reservation) {

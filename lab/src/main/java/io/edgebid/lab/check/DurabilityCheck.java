@@ -99,7 +99,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                     "no execution that started during the request matches the answer " + Json.toText(answer)));
         }
         if (!started
-                && !(answer.isPreparing() && wasSlowToStop(task, origin, wait))
+                && !(answer.isPreparing() && (run.hasLargeCheckpoint(task.id()) || wasSlowToStop(task, origin, wait)))
                 && !run.isDisrupted(origin, host, wait)
                 && Stream.of(origin, host)
                         .noneMatch(site -> run.getDeclarations().hasReload(site, wait))) {

@@ -81,6 +81,11 @@ public final class RunIndex {
         return record.metadata().clockErrorUs();
     }
 
+    boolean hasLargeCheckpoint(String taskId) {
+        List<String> taskIds = record.metadata().largeCheckpointTasks();
+        return taskIds != null && taskIds.contains(taskId);
+    }
+
     /** Returns 0 if each execution stops at once. */
     long getMaxStopUs() {
         return requireNonNullElse(record.metadata().maxStopUs(), 0L);

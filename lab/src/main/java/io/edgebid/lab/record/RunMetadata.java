@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param quorumOutages as the simulator observed them, in order for each site; null to infer them from the history
  * @param redeclarations at most one for each site
  * @param maxStopUs the longest time that an execution may take to stop; null if each stops at once
+ * @param largeCheckpointTasks the ids of the tasks that have had a checkpoint over 4,096 bytes; null if none
  */
 public record RunMetadata(
         int processCount,
@@ -20,7 +21,8 @@ public record RunMetadata(
         @Nullable Long endUs,
         @Nullable List<QuorumOutage> quorumOutages,
         @Nullable List<Redeclaration> redeclarations,
-        @Nullable Long maxStopUs) {
+        @Nullable Long maxStopUs,
+        @Nullable List<String> largeCheckpointTasks) {
     public RunMetadata {
         if (processCount < 0 || clockErrorUs < 0) {
             throw new IllegalArgumentException("process_count and clock_error_us must not be negative, got "
@@ -29,7 +31,7 @@ public record RunMetadata(
     }
 
     public RunMetadata(int processCount, long clockErrorUs, @Nullable Long endUs) {
-        this(processCount, clockErrorUs, endUs, null, null, null);
+        this(processCount, clockErrorUs, endUs, null, null, null, null);
     }
 
     /**

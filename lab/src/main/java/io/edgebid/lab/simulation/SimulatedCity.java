@@ -23,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -42,6 +44,7 @@ public final class SimulatedCity implements RequestSender {
     private final Map<NodeId, SimulatedNode> nodesById = new LinkedHashMap<>();
     private final Map<String, SimulatedClient> clientsBySite = new HashMap<>();
     private final Map<String, Redeclaration> redeclarationsBySite = new LinkedHashMap<>();
+    private final Set<String> largeCheckpointTasks = new TreeSet<>();
     private final SimulatedNetwork network;
     private Conditions conditions = Conditions.DEFAULT;
     private Predicate<RuntimeException> expectedErrors = _ -> false;
@@ -164,8 +167,13 @@ public final class SimulatedCity implements RequestSender {
                 events.getNowUs(),
                 quorumOutages,
                 redeclarationsBySite.isEmpty() ? null : List.copyOf(redeclarationsBySite.values()),
-                maxStopNanos == 0 ? null : Timing.toMicros(maxStopNanos));
+                maxStopNanos == 0 ? null : Timing.toMicros(maxStopNanos),
+                largeCheckpointTasks.isEmpty() ? null : List.copyOf(largeCheckpointTasks));
         return collector.createRecord(city, metadata, history);
+    }
+
+    void recordLargeCheckpoint(String taskId) {
+        largeCheckpointTasks.add(taskId);
     }
 
     /** See {@link SimulationListener#onExternalEvent}. */

@@ -1,6 +1,7 @@
 package io.edgebid.lab.simulation;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.worker.TaskExecutor.Execution;
@@ -47,7 +48,8 @@ public final class StateRecorder {
         private final Assignment assignment;
         private final Execution execution;
         private final NavigableMap<Long, ByteString> statesByNanos = new TreeMap<>();
-        private long lastWorkNanos = city.getEvents().getNowNanos();
+        private final long startNanos = city.getEvents().getNowNanos();
+        private long lastWorkNanos = startNanos;
         private boolean stopped;
 
         private RecordedExecution(NodeId node, Assignment assignment, Execution execution) {
@@ -75,6 +77,10 @@ public final class StateRecorder {
 
         public ByteString getLastState() {
             return statesByNanos.lastEntry().getValue();
+        }
+
+        public long getStartNanos() {
+            return startNanos;
         }
 
         public long getLastWorkNanos() {
@@ -124,6 +130,9 @@ public final class StateRecorder {
             }
             if (changed) {
                 statesByNanos.put(lastWorkNanos, state);
+            }
+            if (state.size() > Checkpoints.MAX_INLINE_BYTES) {
+                city.recordLargeCheckpoint(assignment.getSpec().getId());
             }
         }
     }

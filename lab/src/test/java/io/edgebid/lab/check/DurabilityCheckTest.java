@@ -77,6 +77,15 @@ class DurabilityCheckTest extends CheckerFixture {
                 .toArray(Rule[]::new));
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, 0", "other, 1"})
+    void allowsPreparingForTheLargeCheckpointOfThatTaskAlone(String taskId, int expectedCount) {
+        addPreparedOffload(1600, 2010);
+        record.setLargeCheckpointTasks(taskId);
+        assertBrokenRules(Collections.nCopies(expectedCount, Rule.NOT_STARTED_WITHOUT_FAULT)
+                .toArray(Rule[]::new));
+    }
+
     @Test
     void requiresCommitmentForPreparing() {
         addPreparedOffload(4000, 2030);

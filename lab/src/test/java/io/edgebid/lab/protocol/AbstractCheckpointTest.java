@@ -10,13 +10,12 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.StateRecorder;
 import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
+import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.executor.SimulatedStates;
 import java.util.List;
 
 /** A city whose tasks report their state periodically, and assertions on the state that they continue from. */
-abstract class AbstractCheckpointTest extends AbstractProtocolTest {
-    static final int WORKER = 3;
-
+abstract class AbstractCheckpointTest extends AbstractLongStopTest {
     StateRecorder states;
     int stateSize = Checkpoints.MAX_STATE_BYTES;
 
@@ -61,6 +60,16 @@ abstract class AbstractCheckpointTest extends AbstractProtocolTest {
         assertThat(oldestCount).isGreaterThan(readResultCount(lost.getInitialState()));
         assertThat(readResultCount(executions.getLast().getInitialState())).isGreaterThanOrEqualTo(oldestCount);
         assertThat(executions.getLast().getInitialState().size()).isEqualTo(stateSize);
+    }
+
+    /** Makes the task keep its current state, and advances time until no disk has an earlier one. */
+    void freezeState() {
+        stateSize = 0;
+        city.advanceMillis(12_000);
+    }
+
+    static boolean isChunk(Transmission sent) {
+        return sent.frame().getBlobTransfer().hasChunk();
     }
 
     static long readResultCount(ByteString state) {

@@ -1,20 +1,19 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
+import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlockedTaskView;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
-import io.edgebid.lab.simulation.Transmission;
-import io.edgebid.node.blob.BlobService;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +67,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
     @Test
     void workerThatShutsDownStaysUntilItsBlobIsStored() {
         startTaskAtOrigin();
-        FrameCapture chunks = city.interceptFrames(LargeCheckpointTest::isChunk);
+        FrameCapture chunks = city.interceptFrames(AbstractCheckpointTest::isChunk);
 
         awaitNextExecution(
                 () -> {
@@ -137,8 +136,8 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
         assertPlaced(city.awaitAnswer(offload), HOST);
 
         assertThat(chunks.listFrames()).hasSize(16);
-        // The first chunks are a burst.
-        double expectedMillis = Timing.toMillis(14L * 65_536 * 8000 / BlobService.DEFAULT_RATE_MBPS);
+        // A voter has a third of half of the uplink of 1,000 Mbit/s, less a burst of 2 ms.
+        double expectedMillis = 15 * 65_536 * 8 / (500_000.0 / 3) - 2;
         assertThat(durationMillis).isBetween(0.95 * expectedMillis, 1.1 * expectedMillis);
     }
 
@@ -156,7 +155,37 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
         assertThat(frames.listFrames()).isEmpty();
     }
 
-    private static boolean isChunk(Transmission sent) {
-        return sent.frame().getBlobTransfer().hasChunk();
+    @Test
+    void taskPastTheLimitSaysSoAndIsNotMovedUntilItFitsAgain() {
+        startCity(CityFixture.builder().addSites(ORIGIN, HOST));
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 0);
+        stateSize = Checkpoints.MAX_STATE_BYTES + 1;
+        city.advanceMillis(3000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).contains("more than 1048576 bytes");
+        assertRefused(city.offloadTask(ORIGIN, TASK), REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
+        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0).setDraining(true));
+        city.advanceMillis(3000);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0))
+                        .getBlockedTasksList())
+                .extracting(BlockedTaskView::getReason)
+                .containsExactly(REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
+        assertThat(states.listExecutions(TASK)).hasSize(1);
+
+        awaitNextExecution(() -> stateSize = Checkpoints.MAX_STATE_BYTES, 20_000);
+        assertNoStateLost(TASK);
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
+    }
+
+    @Test
+    void taskPastTheLimitStillRecoversFromACrash() {
+        startTaskAtOrigin();
+        stateSize = Checkpoints.MAX_STATE_BYTES + 1;
+        city.advanceMillis(3000);
+
+        var recovered = awaitNextExecution(city.getNode(ORIGIN, WORKER)::cutPower, 6000);
+
+        assertThat(recovered.getInitialState().size()).isEqualTo(Checkpoints.MAX_STATE_BYTES);
     }
 }

@@ -59,6 +59,7 @@ public final class RecordBuilder {
     private List<RunMetadata.Redeclaration> redeclarations;
     private long clockErrorUs;
     private Long maxStopUs;
+    private List<String> largeCheckpointTasks;
     private List<QuorumOutage> quorumOutages;
 
     public static Submit createSubmit(Double atMs, String task, Integer forwardingMbps) {
@@ -95,6 +96,11 @@ public final class RecordBuilder {
                 null,
                 1,
                 null);
+    }
+
+    public RecordBuilder setLargeCheckpointTasks(String... taskIds) {
+        largeCheckpointTasks = List.of(taskIds);
+        return this;
     }
 
     public RecordBuilder setMaxStopMs(long maxStopMs) {
@@ -271,7 +277,8 @@ public final class RecordBuilder {
                                 .map(site -> site.withPolicy(policy))
                                 .toList(),
                         CITY.links()),
-                new RunMetadata(9, clockErrorUs, END_MS * 1000, quorumOutages, redeclarations, maxStopUs),
+                new RunMetadata(
+                        9, clockErrorUs, END_MS * 1000, quorumOutages, redeclarations, maxStopUs, largeCheckpointTasks),
                 history,
                 executionLogs,
                 merged,

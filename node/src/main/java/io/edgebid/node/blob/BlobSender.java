@@ -11,6 +11,7 @@ import io.edgebid.node.platform.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the requested chunks in the order of their requests, at a limited rate. */
@@ -35,16 +36,16 @@ final class BlobSender {
     private final EventLoop loop;
     private final FrameSender sender;
     private final LocalBlobs blobs;
-    private final double nanosPerByte;
+    private final DoubleSupplier rateMbps;
     private final SequencedMap<Key, Upload> uploads = new LinkedHashMap<>();
     private long nextSendNanos;
     private boolean wakeScheduled;
 
-    BlobSender(EventLoop loop, FrameSender sender, LocalBlobs blobs, int rateMbps) {
+    BlobSender(EventLoop loop, FrameSender sender, LocalBlobs blobs, DoubleSupplier rateMbps) {
         this.loop = loop;
         this.sender = sender;
         this.blobs = blobs;
-        this.nanosPerByte = 8_000.0 / rateMbps;
+        this.rateMbps = rateMbps;
     }
 
     void handleRequest(NodeId receiver, BlobReference blob, int chunks) {
@@ -103,7 +104,7 @@ final class BlobSender {
     private void sendChunk(Key key, ByteString data, int index) {
         int offset = index * Chunks.CHUNK_BYTES;
         int size = Chunks.getSize(key.blob(), index);
-        nextSendNanos += (long) (size * nanosPerByte);
+        nextSendNanos += (long) (size * 8_000.0 / rateMbps.getAsDouble());
         BlobChunk.Builder chunk = BlobChunk.newBuilder().setIndex(index).setData(data.substring(offset, offset + size));
         sender.send(
                 key.receiver(),

@@ -3,6 +3,7 @@ package io.edgebid.node.blob;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobCommand;
 import io.edgebid.core.proto.BlobDeletion;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one node's worker, its leader and other nodes. Without a blob it sends nothing and has no timer. */
 public final class BlobService implements BlobStore {
-    /** For each node. A site's three voters then send 300 MiB in 3 s (journal/large-checkpoints.md). */
-    public static final int DEFAULT_RATE_MBPS = 300;
-
     private static final int IN_SITE_RATE_MBPS = 2000;
     private static final long SCAN_INTERVAL = Timing.fromMillis(1000);
     /** Another site or node may be about to fetch a blob that has just been replaced here. */
@@ -45,6 +43,8 @@ public final class BlobService implements BlobStore {
         /** Returns none for a site that is not in the directory. */
         List<Integer> listNodes(String site);
 
+        Site getSite();
+
         void sendToLeader(BlobReport.Builder report);
     }
 
@@ -60,8 +60,7 @@ public final class BlobService implements BlobStore {
     private long scanNanos = Timing.NEVER;
     private long deletionRequestNanos = Timing.NEVER;
 
-    /** {@code rateMbps} limits what this node sends to other sites. */
-    public BlobService(NodeId self, EventLoop loop, Disk disk, FrameSender sender, int rateMbps, Owner owner) {
+    public BlobService(NodeId self, EventLoop loop, Disk disk, FrameSender sender, Owner owner) {
         this.self = self;
         this.loop = loop;
         this.sender = sender;
@@ -75,8 +74,10 @@ public final class BlobService implements BlobStore {
                 () -> toNodeIds(self.site(), owner.listVoters()),
                 () -> toNodeIds(self.site(), owner.listNodes(self.site())),
                 blob -> owner.sendToLeader(BlobReport.newBuilder().setLost(blob)));
-        this.inSiteSender = new BlobSender(loop, sender, blobs, IN_SITE_RATE_MBPS);
-        this.crossSiteSender = new BlobSender(loop, sender, blobs, rateMbps);
+        this.inSiteSender = new BlobSender(loop, sender, blobs, () -> IN_SITE_RATE_MBPS);
+        // Other sites spread their requests over the voters.
+        this.crossSiteSender = new BlobSender(
+                loop, sender, blobs, () -> (double) owner.getSite().resolveCheckpointRateMbps() / Site.VOTER_COUNT);
     }
 
     /** Reads the names of the stored blobs, which blocks. */

@@ -90,8 +90,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.directory = settings.directory();
         Site site = directory.getSite(settings.id().site());
         long incarnation = platform.random().nextLong();
-        this.blobs = new BlobService(
-                settings.id(), loop, platform.disk(), this::send, settings.checkpointRateMbps(), new BlobOwner());
+        this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
         this.worker = new Worker(
                 incarnation,
                 executor,
@@ -434,6 +433,11 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         @Override
         public List<Integer> listNodes(String site) {
             return directory.containsSite(site) ? directory.getSite(site).listNodes() : List.of();
+        }
+
+        @Override
+        public Site getSite() {
+            return directory.getSite(settings.id().site());
         }
 
         @Override

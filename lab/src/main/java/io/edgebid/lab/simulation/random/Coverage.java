@@ -8,6 +8,7 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.PlacementPhase;
@@ -70,6 +71,12 @@ public final class Coverage implements SimulationListener {
         CAPACITY_REDECLARED,
         SHARED_CAMERA_OUTAGE,
         PARTIAL_CAMERA_OUTAGE,
+        PLANNED_MOVE_WITH_BLOB,
+        RESTART_FROM_PERIODIC_BLOB,
+        RECOVERY_FROM_PERIODIC_BLOB,
+        BLOB_ABSENT_AT_SOURCE,
+        BLOB_COPY_FAILED,
+        BLOB_DELETED,
         MACHINE_QUARANTINE,
         SLOT_QUARANTINE,
         FAILURE_REPORT_TO_ANOTHER_SITE,
@@ -157,6 +164,8 @@ public final class Coverage implements SimulationListener {
             preparations.inspectEnvelope(transmission.frame().getEnvelope());
         } else if (delivered && transmission.frame().hasReplication()) {
             inspectPacket(site, transmission.parseReplication().getRaft());
+        } else if (delivered) {
+            inspectBlobFrame(transmission.frame());
         }
     }
 
@@ -204,6 +213,17 @@ public final class Coverage implements SimulationListener {
                         && line.event() == CapacityChange.Kind.RELEASE
                         && (line.timeUs() - holdTimeUs) * 1000 >= Timing.subtractDrift(Timing.HOLD_TIMEOUT),
                 Situation.HOLD_EXPIRY);
+    }
+
+    private void inspectBlobFrame(Frame frame) {
+        recordIf(
+                frame.getBlobTransfer().hasPresent() && !frame.getBlobTransfer().getPresent(),
+                Situation.BLOB_ABSENT_AT_SOURCE);
+        recordIf(
+                frame.getBlobReport().hasStoreResult()
+                        && !frame.getBlobReport().getStoreResult().getStored(),
+                Situation.BLOB_COPY_FAILED);
+        recordIf(frame.getBlobCommand().hasDeletionGrant(), Situation.BLOB_DELETED);
     }
 
     private void inspectPacket(String site, RaftPacket packet) {

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
  * own few kinds of fault, which reaches deeper than a uniform mix of all kinds.
  */
 final class FaultSchedule implements SimulationListener {
+    /** @param severe it may affect more than {@code node}, or be one of several at its site */
+    record Fault(NodeId node, long startNanos, long endNanos, boolean severe) {}
+
     private record Trigger(FaultPoint point, boolean completed) {}
 
     private final SimulatedCity city;
@@ -45,6 +48,7 @@ final class FaultSchedule implements SimulationListener {
     private final Coverage coverage;
     private final Scope scope;
     private final List<FaultKind> kinds = new ArrayList<>();
+    private final List<Fault> faults = new ArrayList<>();
     private final Set<Trigger> triggers = new HashSet<>();
     /** Unless the scope is {@code SITE}, the only node of each site that may fail. */
     private final Map<String, NodeId> faultyNodeBySite = new HashMap<>();
@@ -72,6 +76,11 @@ final class FaultSchedule implements SimulationListener {
         return history.getLines();
     }
 
+    /** Returns the faults so far, in order of start. */
+    List<Fault> listFaults() {
+        return List.copyOf(faults);
+    }
+
     /** Always empty unless the scope is {@code SITE}, so that no late or unknown answer is excused. */
     List<QuorumOutage> getQuorumOutages() {
         return quorumOutages;
@@ -83,6 +92,7 @@ final class FaultSchedule implements SimulationListener {
         endNanos = events.getNowNanos() + durationNanos;
         if (scope != Scope.MACHINE && random.nextBoolean()) {
             network.startFrameFaults(scope == Scope.SITE && random.nextBoolean(), durationNanos);
+            faults.add(new Fault(city.listNodes().getFirst().getId(), events.getNowNanos(), endNanos, true));
         }
         if (scope == Scope.SITE) {
             for (Site site : city.getDirectory().getSites()) {
@@ -151,6 +161,9 @@ final class FaultSchedule implements SimulationListener {
         long durationNanos = Math.min(Timing.fromMillis(drawDurationMs()), endNanos - events.getNowNanos());
         Optional<QuorumMonitor> monitor = Optional.ofNullable(quorumMonitorsBySite.get(node.site()));
         monitor.ifPresent(QuorumMonitor::detectRecovery);
+        long nowNanos = events.getNowNanos();
+        faults.add(new Fault(
+                node, nowNanos, nowNanos + durationNanos, scope == Scope.SITE || kind.scope != Scope.MACHINE));
         injectFault(kind, city.getNode(node), durationNanos, insideTask);
         monitor.ifPresent(QuorumMonitor::detectOutage);
     }

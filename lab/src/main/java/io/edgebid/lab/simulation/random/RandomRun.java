@@ -49,6 +49,9 @@ public record RandomRun(
 
     private static final int OUTAGE_PHASE_PERIOD = 11;
 
+    /** In the other seeds tasks report no periodic checkpoint, as in a benchmark. */
+    private static final int CHECKPOINT_PERIOD = 2;
+
     /** Periodic snapshots, both kinds close together, and hardly any. */
     private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
             new SnapshotInterval(20, SnapshotInterval.DEFAULT.minBytes()),
@@ -89,6 +92,9 @@ public record RandomRun(
         setMaxStopNanos(city, maxStopNanos);
         Coverage coverage = new Coverage(settings.snapshotInterval());
         FaultSchedule faults = new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
+        // From a generator of its own, so that the rest of a seed does not depend on it.
+        CheckpointCheck checkpoints =
+                seed % CHECKPOINT_PERIOD == 0 ? new CheckpointCheck(city, new SplittableRandom(~seed), coverage) : null;
         List<String> failures = new ArrayList<>();
         SimulatedReplay replay =
                 new SimulatedReplay(city, new IdempotencyCheck(city, random.split(), coverage, failures::add), () -> {
@@ -118,6 +124,9 @@ public record RandomRun(
                 Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             }
             failures.addAll(ConvergenceCheck.findFailures(city, history));
+            if (checkpoints != null) {
+                failures.addAll(checkpoints.findFailures(faults.listFaults()));
+            }
             failures.addAll(
                     HealthPhase.listUnexplainedFailures(city, record.metadata().redeclarations() != null));
             boolean hasDefects = seed % HEALTH_PHASE_PERIOD == 0;
