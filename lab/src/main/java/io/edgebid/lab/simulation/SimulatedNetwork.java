@@ -70,16 +70,26 @@ public final class SimulatedNetwork {
         if (unreliable && random.nextDouble() < conditions.reorderProbability()) {
             deliverAt(arrivalNanos + conditions.drawReorderDelayNanos(random), transmission);
         } else {
-            deliverInOrder(new Connection(senderNode, city.getNode(receiver)), arrivalNanos, transmission);
+            deliverInOrder(new Connection(senderNode, city.getNode(receiver)), arrivalNanos, () -> deliverFrame(transmission));
         }
     }
 
-    private void deliverInOrder(Connection connection, long earliestNanos, Transmission transmission) {
+    /** Tells the nodes of its site that it can reach that the process of {@code closed} has ended. */
+    void closeConnections(SimulatedNode closed) {
+        for (SimulatedNode peer : city.listNodes(closed.getId().site())) {
+            if (!peer.equals(closed) && !links.isDropped(closed.getId(), peer.getId())) {
+                deliverInOrder(
+                        new Connection(closed, peer),
+                        city.getEvents().getNowNanos() + city.getConditions().drawLocalDelayNanos(random),
+                        () -> peer.handleDisconnection(closed.getId()));
+            }
+        }
+    }
+
+    private void deliverInOrder(Connection connection, long earliestNanos, Runnable delivery) {
         Long arrivalNanos = lastArrivalNanos.merge(connection, earliestNanos, Math::max);
         city.getEvents().scheduleAt(arrivalNanos, () -> {
-            lastArrivalNanos.remove(connection, arrivalNanos);
-            deliverFrame(transmission);
-        });
+            lastArrivalNanos.remove(connection, arrivalNanos); delivery.run(); });
     }
 
     private void deliverAt(long arrivalNanos, Transmission transmission) {

@@ -104,9 +104,8 @@ public final class SimulatedNode {
     /** Ends the process, and drops or tears the unsynced writes. */
     public void cutPower() {
         reportEvent("power loss");
-        // No connection is reset, so clients notice only the silence.
-        process.openCalls.clear();
-        process.exit();
+        // No connection is reset, so clients and peers notice only the silence.
+process.openCalls.clear(); process.loop.kill(); process.exit();
         if (random.nextBoolean()) {
             disk.dropUnsyncedWrites();
         } else {
@@ -198,6 +197,11 @@ public final class SimulatedNode {
         process.loop.dispatch(() -> node.receive(transmission.sender(), transmission.frame(), arrivalNanos));
     }
 
+    void handleDisconnection(NodeId peer) {
+        Node node = process.node;
+        process.loop.dispatch(() -> node.handleDisconnection(peer));
+    }
+
     private void scheduleAfterLocalDelay(Runnable action) {
         city.getEvents().schedule(city.getConditions().drawLocalDelayNanos(random), action);
     }
@@ -270,8 +274,7 @@ public final class SimulatedNode {
             reloadListeners.clear();
         }
 
-        void exit() {
-            loop.kill();
+        void exit() { if (!loop.isKilled()) { city.getNetwork().closeConnections(SimulatedNode.this); } loop.kill();
             notifyReloadListeners();
             openCalls.forEach(sendReply -> sendReply.accept(SimulatedClient.CONNECTION_FAILED));
             openCalls.clear();

@@ -13,4 +13,7 @@ public interface FrameReceiver {
      *     left at once. Round trips are measured with it, so that neither end's wait for its processor counts as distance
      */
     void receive(NodeId sender, Frame frame, long arrivalNanos);
+
+/** Follows the last frame from {@code peer} once no connection to it is left, as when its process has ended. */
+default void handleDisconnection(NodeId peer) {}
 }

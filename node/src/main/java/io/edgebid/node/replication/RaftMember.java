@@ -44,7 +44,9 @@ final class RaftMember {
     private final GroupId group;
     private final RaftScheduler scheduler;
     private final RaftNodeImpl node;
-    private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
+    private final FastHeartbeats heartbeats;
+private final FailureDetector failureDetector;
+private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
     private final LogTruncation truncation = new LogTruncation();
     /** The term in which the replica has been told that it leads, or 0. */
     private int leadershipTerm;
@@ -69,8 +71,9 @@ final class RaftMember {
                 .setTransport(new RaftTransport(local, this))
                 .setStateMachine(new ReplicaStateMachine(local, this))
                 .setStore(new StoreAdapter())
-                .setRaftNodeReportListener(this::handleReport)
-                .build();
+                .setRaftNodeReportListener(this::handleReport) .build();
+this.heartbeats = new FastHeartbeats(local, this);
+this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
     }
 
     /** Creates the only member that has the group's first snapshot, and so the only one that can be elected at first. */
@@ -119,6 +122,10 @@ final class RaftMember {
     }
 
     void receivePacket(Endpoint sender, RaftPacket packet) {
+        failureDetector.recordContact(sender);
+        if (failureDetector.contestPreVote(sender, packet)) {
+            return;
+        }
         if (packet.getType() != RaftPacket.Type.APPEND_REQUEST
                 || appendFilter.acceptRequest(packet.getTerm(), packet.getAppendSequence())) {
             RaftTransport.deliverPacket(node, sender, packet, local.getLoop().nanoTime());
@@ -318,7 +325,11 @@ final class RaftMember {
         return node.state();
     }
 
-    RaftScheduler getScheduler() {
+    FastHeartbeats getHeartbeats() { return heartbeats; }
+
+FailureDetector getFailureDetector() { return failureDetector; }
+
+RaftScheduler getScheduler() {
         return scheduler;
     }
 

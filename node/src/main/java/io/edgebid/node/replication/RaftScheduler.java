@@ -1,5 +1,7 @@
 package io.edgebid.node.replication;
 
+import io.microraft.impl.task.PreVoteTimeoutTask;
+import org.jspecify.annotations.Nullable;
 import io.edgebid.core.leader.SchedulingDelay;
 import io.edgebid.node.platform.EventLoop;
 import io.microraft.RaftConfig;
@@ -22,6 +24,12 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     /** A longer gap between tasks means that this process was stalled, which says nothing about its peers. */
     private static final long MAX_CLOCK_STEP_NANOS = HEARTBEAT_PERIOD_NANOS + 10_000_000;
 
+    private static final long MIN_FAST_TIMEOUT_NANOS = 3 * FastHeartbeats.PERIOD_NANOS;
+    /** The fast timeout outlasts a stall this many times as long as the longest recent one. */
+    private static final int STALL_FACTOR = 2;
+
+    private static final double STALL_HALF_LIFE_NANOS = 5e9;
+
     private final EventLoop loop;
     private final RandomGenerator random;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
@@ -29,6 +37,11 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     /** MicroRaft treats time 0 as a leader heartbeat, and would refuse to vote until it timed out. */
     private long runningNanos = LEADER_TIMEOUT_NANOS;
 
+    /** The greatest lateness of a timer, which decays. It shows syncs, garbage collections and waits for a processor. */
+    private double stallNanos;
+
+    private long stallUpdateNanos;
+    private @Nullable Runnable preVoteTimeout;
     private boolean heartbeatRunning;
     private boolean closed;
 
@@ -83,11 +96,41 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         long delayNanos = (long) (factor * unit.toNanos(delay) / TIME_SCALE);
         // Followers that joined together would otherwise detect a failure together and split the vote.
         long jitterNanos = task instanceof HeartbeatTask ? random.nextLong(delayNanos / 5) : 0;
-        long dueNanos = loop.nanoTime() + delayNanos - jitterNanos;
-        loop.schedule(delayNanos - jitterNanos, () -> {
-            schedulingDelay.addSample(dueNanos, loop.nanoTime());
-            execute(task);
+        if (task instanceof PreVoteTimeoutTask) {
+            preVoteTimeout = task;
+        }
+        scheduleNanos(delayNanos - jitterNanos, task);
+    }
+
+    void scheduleNanos(long delayNanos, Runnable task) {
+        long dueNanos = loop.nanoTime() + delayNanos;
+        loop.schedule(delayNanos, () -> {
+            recordLateness(dueNanos, loop.nanoTime());
+            // Each of these repeats itself, so they would accumulate while pre-votes are contested.
+            if (!(task instanceof PreVoteTimeoutTask) || task.equals(preVoteTimeout)) {
+                execute(task);
+            }
         });
+    }
+
+    private void recordLateness(long dueNanos, long nowNanos) {
+        schedulingDelay.addSample(dueNanos, nowNanos);
+        stallNanos = Math.max(
+                Math.min(nowNanos - dueNanos, LEADER_TIMEOUT_NANOS),
+                stallNanos * StrictMath.pow(2, (stallUpdateNanos - nowNanos) / STALL_HALF_LIFE_NANOS));
+        stallUpdateNanos = nowNanos;
+    }
+
+    /** Returns how long this node may be silent between fast heartbeats without having failed. */
+    long getFastTimeoutNanos() {
+        return schedulingDelay.isSaturated()
+                ? LEADER_TIMEOUT_NANOS
+                : MIN_FAST_TIMEOUT_NANOS + (long) (STALL_FACTOR * stallNanos);
+    }
+
+    /** Makes a follower's last message from its leader older than the leader timeout, so that it grants votes. */
+    void expireLeaderTimeout() {
+        runningNanos += LEADER_TIMEOUT_NANOS;
     }
 
     private void advanceClock() {

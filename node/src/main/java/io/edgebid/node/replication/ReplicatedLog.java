@@ -18,6 +18,15 @@ public interface ReplicatedLog extends Quorum {
     /** Handles the {@code replication} body of a frame from {@code node} of the same site. */
     void receive(int node, ByteString message);
 
+    /** Notes that no connection to {@code node} of the same site is left. If it leads, it has probably failed. */
+    void handleDisconnection(int node);
+
+    /** Notes that someone waits for this leader, whose failure should therefore be detected quickly for a while. */
+    void recordLoad();
+
+    /** Returns whether this leader has had load recently. Its followers may then suspect even a short pause. */
+    boolean hasLoad();
+
     /**
      * Appends an entry while leading. {@code onCommitted} runs once the entry is durable on a quorum and applied here.
      * If an append fails, no later append of the same leadership commits, and {@link Replica#onLeadershipLost} follows.

@@ -112,6 +112,26 @@ public final class SiteLog implements ReplicatedLog {
         });
     }
 
+    @Override
+    public void handleDisconnection(int node) {
+        // Like a message, so that it follows the node's last ones.
+        loop.execute(() -> findMember().ifPresent(member -> member.getFailureDetector().handleDisconnection(node)));
+    }
+
+    @Override
+    public void recordLoad() {
+        findMember().ifPresent(member -> member.getHeartbeats().recordLoad());
+    }
+
+    @Override
+    public boolean hasLoad() {
+        return findMember().filter(member -> member.getHeartbeats().hasLoad()).isPresent();
+    }
+
+    private Optional<RaftMember> findMember() {
+        return Optional.ofNullable(local.getMember());
+    }
+
     private Optional<ReplicationMessage> parseMessage(int node, ByteString bytes) {
         try {
             ReplicationMessage message = MESSAGE_PARSER.parseFrom(bytes);
@@ -138,8 +158,8 @@ public final class SiteLog implements ReplicatedLog {
         if (message.hasStatus()) {
             handleStatus(sender, message.getStatus(), addressed);
         } else if (message.hasRaft() && addressed) {
-            handlePacket(sender, message.getRaft());
-        }
+            handlePacket(sender, message.getRaft()); } else if (message.hasFastHeartbeat() && addressed) {
+findMember().ifPresent(member -> member.getFailureDetector().handleHeartbeat(sender, message.getFastHeartbeat().getTimeoutNanos())); }
         if (addressed) {
             scheduleTick();
         }

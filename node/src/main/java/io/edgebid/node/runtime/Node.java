@@ -52,7 +52,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     /** A live leader sends notices more often. After this a lower term is accepted, so a wrong one does not last. */
     private static final long NOTICE_RETENTION = Timing.fromMillis(3000);
 
-    private static final long LOAD_RETENTION = Timing.fromMillis(1000);
+    
 
     private final NodeSettings settings;
     private final Platform platform;
@@ -74,7 +74,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private long noticeNanos = Timing.NEVER;
     private long failedTermCount;
     private long shutdownDeadlineNanos;
-    private long loadNanos = Timing.NEVER;
+    
     private boolean gatewayTickScheduled;
     private boolean joined;
     private boolean blobsCopied;
@@ -165,6 +165,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
     }
 
+    @Override
+    public void handleDisconnection(NodeId peer) {
+        if (peer.site().equals(settings.id().site())) {
+            log.handleDisconnection(peer.index());
+        }
+    }
+
     private static boolean isFromLeader(Frame frame) {
         return frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice() || frame.hasBlobCommand();
     }
@@ -187,7 +194,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (isFromLeader(frame)) {
             gateway.recordLeaderContact(nowNanos);
         } else if (startsPlacement(frame)) {
-            loadNanos = nowNanos;
+            log.recordLoad();
         }
         switch (frame.getBodyCase()) {
             case ENVELOPE ->
@@ -263,7 +270,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     @Override
     public boolean isBusy() {
-        return schedulingDelay.isBusy() || loop.nanoTime() - loadNanos < LOAD_RETENTION;
+        return schedulingDelay.isBusy() || log.hasLoad();
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class NodeServer {
         systemd = new SystemdNotifier(loop, System.getenv());
         transport = new Transport(
                 id, config.peers(), loop, loaded.tls(), createEmulator(), new RateLimitedLog(loop, LOG::warn));
-        Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
+        Channel peerListener = transport.bindListener(config.peerListenAddress(), (_, _, _) -> {});
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         // Bound again after the warm-up. Until then clients and peers are refused, instead of waiting for a timeout.
         var _ = peerListener.close().awaitUninterruptibly();
@@ -138,7 +138,7 @@ public final class NodeServer {
         Runtime runtime = Runtime.getRuntime();
         new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                 .start();
-        Channel peerListener = transport.bindListener(config.peerListenAddress(), this::receiveFrame);
+        Channel peerListener = transport.bindListener(config.peerListenAddress(), node);
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
         if (config.declared().processExecutor() == null) {
@@ -185,10 +185,6 @@ public final class NodeServer {
     private void labelLogLines() {
         MDC.put("site", id.site());
         MDC.put("node", Integer.toString(id.index()));
-    }
-
-    private void receiveFrame(NodeId sender, Frame frame, long arrivalNanos) {
-        node.receive(sender, frame, arrivalNanos);
     }
 
     private void acceptApiConnection(Channel channel) {

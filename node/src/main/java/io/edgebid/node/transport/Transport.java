@@ -229,6 +229,7 @@ public final class Transport implements Network {
     void onDisconnected(Peer peer, Connection connection) {
         peer.removeConnection(connection);
         getDialScheduler(peer).onDisconnected(peer);
+if (!peer.isConnected()) { loop.runTask(() -> receiver.handleDisconnection(peer.getId())); }
     }
 
     void onDialFailed(Peer peer) {

@@ -1,0 +1,118 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.proto.RaftPacket;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a follower's pre-vote before the leader timeout, if the leader's connection closes or its {@link FastHeartbeats}
+ * stop. A wrong suspicion costs two messages, since an election needs another voter that has no leader either.
+ */
+final class FailureDetector {
+    /** A timer can run before the messages that arrived while this process was blocked. */
+    private static final long READ_DELAY_NANOS = Timing.fromMillis(2);
+
+    private record Candidate(int logTerm, long logIndex, int node) {
+        static final Comparator<Candidate> PREFERENCE = Comparator.comparingInt(Candidate::logTerm)
+                .thenComparingLong(Candidate::logIndex)
+                .thenComparingInt(candidate -> -candidate.node());
+    }
+
+    private final EventLoop loop;
+    private final RaftScheduler scheduler;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    /** The leader, while it sends fast heartbeats. */
+    private @Nullable Endpoint monitoredLeader;
+
+    private long timeoutNanos;
+    private long contactNanos;
+    private boolean checkScheduled;
+
+    FailureDetector(EventLoop loop, RaftScheduler scheduler, RaftNodeImpl node) {
+        this.loop = loop;
+        this.scheduler = scheduler;
+        this.node = node;
+        this.state = node.state();
+    }
+
+    void handleHeartbeat(Endpoint sender, long advertisedTimeoutNanos) {
+        if (sender.equals(state.leader())) {
+            monitoredLeader = advertisedTimeoutNanos > 0 ? sender : null;
+            timeoutNanos = Math.min(advertisedTimeoutNanos, RaftScheduler.LEADER_TIMEOUT_NANOS);
+            recordContact(sender);
+            if (!checkScheduled) {
+                checkSilence(/* confirmed= */ false);
+            }
+        }
+    }
+
+    void recordContact(Endpoint sender) {
+        if (sender.equals(monitoredLeader)) {
+            contactNanos = loop.nanoTime();
+        }
+    }
+
+    void handleDisconnection(int otherNode) {
+        if (state.leader() instanceof Endpoint leader && leader.node() == otherNode) {
+            scheduler.execute(this::suspectLeader);
+        }
+    }
+
+    /**
+     * Returns whether this voter has answered {@code packet} with a pre-vote of its own, as the better candidate. Two
+     * that notice a failure together would otherwise grant each other's pre-vote, and then split the vote.
+     */
+    boolean contestPreVote(Endpoint sender, RaftPacket packet) {
+        if (packet.getType() != RaftPacket.Type.PRE_VOTE_REQUEST
+                || state.preCandidateState() == null
+                || packet.getTerm() != state.term() + 1
+                || !state.isVotingMember(sender)) {
+            return false;
+        }
+        BaseLogEntry last = state.log().lastLogOrSnapshotEntry();
+        Candidate self = new Candidate(last.getTerm(), last.getIndex(), ((Endpoint) state.localEndpoint()).node());
+        Candidate other = new Candidate(packet.getLogTerm(), packet.getLogIndex(), sender.node());
+        boolean preferred = Candidate.PREFERENCE.compare(self, other) > 0;
+        if (preferred) {
+            // The sender may have refused the previous request, when it still had a leader.
+            scheduler.execute(node::runPreVote);
+        }
+        return preferred;
+    }
+
+    private void checkSilence(boolean confirmed) {
+        checkScheduled = false;
+        if (monitoredLeader == null || !monitoredLeader.equals(state.leader())) {
+            monitoredLeader = null;
+            return;
+        }
+        // This node's own stalls count too: the leader may share its processors or its disk.
+        long allowedNanos = Math.max(timeoutNanos, scheduler.getFastTimeoutNanos());
+        long remainingNanos = contactNanos + allowedNanos - loop.nanoTime();
+        if (allowedNanos >= RaftScheduler.LEADER_TIMEOUT_NANOS) {
+            monitoredLeader = null;
+        } else if (remainingNanos <= 0 && confirmed) {
+            suspectLeader();
+        } else {
+            checkScheduled = true;
+            scheduler.scheduleNanos(
+                    remainingNanos > 0 ? remainingNanos : READ_DELAY_NANOS, () -> checkSilence(remainingNanos <= 0));
+        }
+    }
+
+    private void suspectLeader() {
+        monitoredLeader = null;
+        if (state.role() == RaftRole.FOLLOWER) {
+            scheduler.expireLeaderTimeout();
+            node.leader(null);
+            node.runPreVote();
+        }
+    }
+}
