@@ -22,6 +22,7 @@ import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.WorkerReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class SiteController {
     private static final long TICK_INTERVAL = Timing.fromMillis(100);
     /** A new leader first lets its workers report, or it would take all of their machines for unavailable. */
     private static final long WORKER_REPORT_DELAY = Timing.fromMillis(20);
+
+    /** The same for the only worker that has not reported, which is probably the failed leader's. */
+    private static final long LAST_REPORT_DELAY = Timing.fromMillis(2);
 
     /** A restored ledger omits running executions. Until their workers' leases are over, the site ignores all input. */
     private static final long RESTORE_DELAY = Timing.addDrift(Timing.WORKER_LEASE) + WORKER_REPORT_DELAY;
@@ -49,6 +53,7 @@ public final class SiteController {
     private final LeaderNotifier notifier;
     private final boolean restored;
     private final RequestInbox inbox = new RequestInbox();
+    private final List<Runnable> deferredInputs = new ArrayList<>();
     private boolean started;
 
     /**
@@ -94,6 +99,15 @@ public final class SiteController {
         advanceTime(nowNanos);
         components.checkpoints.handleWorkerReport(node, report);
         endTransaction();
+        if (!started && !restored && components.workers.countUnreportedNodes() <= 1) {
+            context.schedule(LAST_REPORT_DELAY, this::start);
+        }
+    }
+
+    /** The node's connection has closed, so its machines take no tasks until it reports again. */
+    public void handleDisconnection(int node, long nowNanos) {
+        advanceTime(nowNanos);
+        components.workers.markDisconnected(node);
     }
 
     public void handleBlobReport(int node, BlobReport report, long nowNanos) {
@@ -190,11 +204,17 @@ public final class SiteController {
     }
 
     private void start() {
+        if (started) {
+            return;
+        }
         started = true;
         components.origin.start();
         components.quarantines.start();
         components.supervisor.start();
         components.prober.start();
+        endTransaction();
+        deferredInputs.forEach(this::runWhenWorkersKnown);
+        deferredInputs.clear();
         context.schedule(0, this::tick);
     }
 
@@ -306,7 +326,7 @@ public final class SiteController {
             input.run();
             endTransaction();
         } else if (!restored) {
-            context.scheduleAt(context.getStartNanos() + WORKER_REPORT_DELAY, input);
+            deferredInputs.add(input);
         }
     }
 

@@ -54,6 +54,7 @@ public final class WorkerLeases {
         int startBytes;
         long incarnation;
         boolean registered;
+        boolean disconnected;
         boolean shuttingDown;
         boolean released;
         boolean runsProcesses;
@@ -123,6 +124,7 @@ public final class WorkerLeases {
             session.maxExecutionCount = toLimit(report.getMaxExecutionCount());
             session.maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
             session.reportReceiptNanos = context.getNowNanos();
+            session.disconnected = false;
             session.unansweredSinceNanos = Timing.NEVER;
         }
         // A new incarnation waits for the lease of the previous one, whose process may only be paused.
@@ -136,6 +138,20 @@ public final class WorkerLeases {
             session.renewalDue = true;
         }
         return session.registered;
+    }
+
+    /** Makes the node's machines unavailable until its next report. Its lease is not affected. */
+    public void markDisconnected(int node) {
+        Session session = sessionsByNode.get(node);
+        if (session != null) {
+            session.disconnected = true;
+        }
+    }
+
+    public int countUnreportedNodes() {
+        return (int) sessionsByNode.values().stream()
+                .filter(session -> session.reportReceiptNanos == Timing.NEVER)
+                .count();
     }
 
     /** Tells a worker that has released its lease that it may exit, once the records written so far have committed. */
@@ -408,6 +424,7 @@ public final class WorkerLeases {
 
     private boolean isPresent(Session session) {
         return session.registered
+                && !session.disconnected
                 && !session.shuttingDown
                 && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT;
     }

@@ -122,14 +122,14 @@ public final class MoveCoordinator {
                 && task.hasPlacement()
                 && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
             refuse(move, RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE, List.of());
-        } else if (!isIdle(task)) {
+        } else if (!isIdle(task) || isBlockedByMachine(move, task)) {
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
             start(move);
-        } else if (TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING) {
+        } else if (TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING && !isOnSilentMachine(task)) {
             origin.answerInPlace(task, request);
         } else {
-            // It is at home between two executions, so its recorded fencing token is stale.
+            // It is at home between two executions or on a silent machine, so its fencing token may be stale.
             refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
     }
@@ -176,15 +176,12 @@ public final class MoveCoordinator {
     }
 
     public boolean isMovable(TaskRecord task) {
-        return isIdle(task) && !Checkpoints.isTooLarge(task.getCheckpointError());
+        return isIdle(task) && !isOnSilentMachine(task) && !Checkpoints.isTooLarge(task.getCheckpointError());
     }
 
-    /** Returns whether neither another move nor a fault is in the way of a move. */
+    /** Returns whether neither another move nor an unreachable host is in the way of a move. */
     private boolean isIdle(TaskRecord task) {
-        return origin.isSettled(task)
-                && !isMoving(task.getSpec().getId())
-                && !isOnSilentMachine(task)
-                && !isHostUnreachable(task);
+        return origin.isSettled(task) && !isMoving(task.getSpec().getId()) && !isHostUnreachable(task);
     }
 
     public int getMoveCount() {
@@ -341,7 +338,7 @@ public final class MoveCoordinator {
         TaskRecord task = getTask(move);
         RefusalReason reason = context.getAge(move.startNanos) >= Timing.SUSPENSION_DEADLINE
                 ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
-                : findRefusalReason(task, winner);
+                : findRefusalReason(move, task, winner);
         if (reason != null) {
             origin.releaseHold(move.spec.getId(), winner);
             refuse(move, reason, List.of());
@@ -358,7 +355,7 @@ public final class MoveCoordinator {
                                 Answer.newBuilder().setRttMs(winner.getRttMs()).build());
             }
             context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
-            context.schedule(SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
+            context.schedule(isOnAbsentMachine(task) ? 0 : SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
         } else {
             place(move, task.toBuilder(), winner);
         }
@@ -373,7 +370,7 @@ public final class MoveCoordinator {
         long nowNanos = context.getNowNanos();
         long overdueNanos = move.startNanos + Timing.SUSPENSION_DEADLINE;
         long dueNanos = Math.min(prepareNanos, overdueNanos);
-        if (!validate(move, task, winner) || (nowNanos >= dueNanos && tryPrepare(move))) {
+        if (!validate(move, task, winner) || ((nowNanos >= dueNanos || isOnAbsentMachine(task)) && tryPrepare(move))) {
             return;
         }
         if (!task.hasPlacement()) {
@@ -399,7 +396,7 @@ public final class MoveCoordinator {
         if (!(move.getState() instanceof Suspending(Placement winner, long _))
                 || context.getAge(move.startNanos) >= Timing.START_DEADLINE
                 || !origin.isSettled(task)
-                || findRefusalReason(task, winner) != null
+                || findRefusalReason(move, task, winner) != null
                 || !origin.getPreparations().canPrepare(task)) {
             return false;
         }
@@ -411,21 +408,21 @@ public final class MoveCoordinator {
 
     /** Returns whether the move can still go ahead, and refuses it if not. */
     private boolean validate(Move move, TaskRecord task, Placement winner) {
-        RefusalReason reason = findRefusalReason(task, winner);
+        RefusalReason reason = findRefusalReason(move, task, winner);
         if (reason != null) {
             refuse(move, reason, List.of());
         }
         return reason == null;
     }
 
-    private @Nullable RefusalReason findRefusalReason(TaskRecord task, Placement winner) {
+    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task, Placement winner) {
         if (TaskTable.hasEnded(task)) {
             return RefusalReason.REFUSAL_REASON_TASK_ENDED;
         }
         if (leases.isRevoked(winner.getSite())) {
             return RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
         }
-        if (isOnSilentMachine(task)) {
+        if (isBlockedByMachine(move, task)) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         if (!origin.acceptsCheckpoint(task, winner)) {
@@ -474,6 +471,17 @@ public final class MoveCoordinator {
 
     private static boolean isHostUnreachable(TaskRecord task) {
         return task.getPlacement().getUnreachableSinceUnixMillis() != 0;
+    }
+
+    /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */
+    private boolean isBlockedByMachine(Move move, TaskRecord task) {
+        return isOnSilentMachine(task)
+                && (move.request == null || !origin.getPreparations().canPrepare(task));
+    }
+
+    /** Unlike a machine that is only slow, this one is not worth waiting for before the move is prepared. */
+    private boolean isOnAbsentMachine(TaskRecord task) {
+        return isOnSilentMachine(task) && workers.isAbsent(task.getPlacement().getMachine());
     }
 
     /** Such a task cannot be suspended until the worker's lease is over, which is after any request's deadline. */

@@ -70,7 +70,8 @@ public final class SimulatedNetwork {
         if (unreliable && random.nextDouble() < conditions.reorderProbability()) {
             deliverAt(arrivalNanos + conditions.drawReorderDelayNanos(random), transmission);
         } else {
-            deliverInOrder(new Connection(senderNode, city.getNode(receiver)), arrivalNanos, () -> deliverFrame(transmission));
+            deliverInOrder(
+                    new Connection(senderNode, city.getNode(receiver)), arrivalNanos, () -> deliverFrame(transmission));
         }
     }
 
@@ -89,7 +90,9 @@ public final class SimulatedNetwork {
     private void deliverInOrder(Connection connection, long earliestNanos, Runnable delivery) {
         Long arrivalNanos = lastArrivalNanos.merge(connection, earliestNanos, Math::max);
         city.getEvents().scheduleAt(arrivalNanos, () -> {
-            lastArrivalNanos.remove(connection, arrivalNanos); delivery.run(); });
+            lastArrivalNanos.remove(connection, arrivalNanos);
+            delivery.run();
+        });
     }
 
     private void deliverAt(long arrivalNanos, Transmission transmission) {

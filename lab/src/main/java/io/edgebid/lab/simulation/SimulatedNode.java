@@ -105,7 +105,9 @@ public final class SimulatedNode {
     public void cutPower() {
         reportEvent("power loss");
         // No connection is reset, so clients and peers notice only the silence.
-process.openCalls.clear(); process.loop.kill(); process.exit();
+        process.openCalls.clear();
+        process.loop.kill();
+        process.exit();
         if (random.nextBoolean()) {
             disk.dropUnsyncedWrites();
         } else {
@@ -274,7 +276,11 @@ process.openCalls.clear(); process.loop.kill(); process.exit();
             reloadListeners.clear();
         }
 
-        void exit() { if (!loop.isKilled()) { city.getNetwork().closeConnections(SimulatedNode.this); } loop.kill();
+        void exit() {
+            if (!loop.isKilled()) {
+                city.getNetwork().closeConnections(SimulatedNode.this);
+            }
+            loop.kill();
             notifyReloadListeners();
             openCalls.forEach(sendReply -> sendReply.accept(SimulatedClient.CONNECTION_FAILED));
             openCalls.clear();

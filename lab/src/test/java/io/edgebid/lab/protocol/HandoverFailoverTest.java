@@ -1,7 +1,6 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
-import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_TASK_BUSY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,15 +99,14 @@ class HandoverFailoverTest extends AbstractProtocolTest {
         Answer answer = offloadWithFailure(step, failingSite);
 
         boolean sourceDiedBeforeSuspension = failingSite.equals(ORIGIN) && step.compareTo(Step.SUSPENSION) < 0;
+        assertThat(answer).extracting(Answer::getOutcome, Answer::getSite).containsExactly(OUTCOME_PLACED, HOST);
         if (sourceDiedBeforeSuspension) {
-            assertRefused(answer, REFUSAL_REASON_TASK_BUSY);
-        } else {
-            assertThat(answer).extracting(Answer::getOutcome, Answer::getSite).containsExactly(OUTCOME_PLACED, HOST);
+            assertThat(answer.getStarted()).isFalse();
         }
         city.advanceMillis(5000);
-        assertRunningAt(TASK, sourceDiedBeforeSuspension ? ORIGIN : HOST);
-        assertCommittedTaskCount(ORIGIN, sourceDiedBeforeSuspension ? 1 : 0);
-        assertCommittedTaskCount(HOST, sourceDiedBeforeSuspension ? 1 : 2);
+        assertRunningAt(TASK, HOST);
+        assertCommittedTaskCount(ORIGIN, 0);
+        assertCommittedTaskCount(HOST, 2);
     }
 
     private Answer offloadWithFailure(Step step, String failingSite) {

@@ -14,6 +14,6 @@ public interface FrameReceiver {
      */
     void receive(NodeId sender, Frame frame, long arrivalNanos);
 
-/** Follows the last frame from {@code peer} once no connection to it is left, as when its process has ended. */
-default void handleDisconnection(NodeId peer) {}
+    /** Follows the last frame from {@code peer} once no connection to it is left, as when its process has ended. */
+    default void handleDisconnection(NodeId peer) {}
 }

@@ -7,7 +7,6 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class FailureDetector {
     /** A timer can run before the messages that arrived while this process was blocked. */
     private static final long READ_DELAY_NANOS = Timing.fromMillis(2);
-
-    private record Candidate(int logTerm, long logIndex, int node) {
-        static final Comparator<Candidate> PREFERENCE = Comparator.comparingInt(Candidate::logTerm)
-                .thenComparingLong(Candidate::logIndex)
-                .thenComparingInt(candidate -> -candidate.node());
-    }
 
     private final EventLoop loop;
     private final RaftScheduler scheduler;
@@ -66,20 +59,24 @@ final class FailureDetector {
     }
 
     /**
-     * Returns whether this voter has answered {@code packet} with a pre-vote of its own, as the better candidate. Two
+     * Returns whether this voter has answered {@code packet} with a request of its own, as the better candidate. Two
      * that notice a failure together would otherwise grant each other's pre-vote, and then split the vote.
      */
     boolean contestPreVote(Endpoint sender, RaftPacket packet) {
-        if (packet.getType() != RaftPacket.Type.PRE_VOTE_REQUEST
-                || state.preCandidateState() == null
-                || packet.getTerm() != state.term() + 1
-                || !state.isVotingMember(sender)) {
+        if (packet.getType() != RaftPacket.Type.PRE_VOTE_REQUEST || !state.isVotingMember(sender)) {
             return false;
         }
         BaseLogEntry last = state.log().lastLogOrSnapshotEntry();
-        Candidate self = new Candidate(last.getTerm(), last.getIndex(), ((Endpoint) state.localEndpoint()).node());
-        Candidate other = new Candidate(packet.getLogTerm(), packet.getLogIndex(), sender.node());
-        boolean preferred = Candidate.PREFERENCE.compare(self, other) > 0;
+        int logOrder = last.getTerm() == packet.getLogTerm()
+                ? Long.compare(last.getIndex(), packet.getLogIndex())
+                : Integer.compare(last.getTerm(), packet.getLogTerm());
+        if (state.role() == RaftRole.CANDIDATE) {
+            // MicroRaft starts a pre-vote even just after it has voted.
+            return logOrder >= 0 && packet.getTerm() <= state.term() + 1;
+        }
+        boolean preferred = state.preCandidateState() != null
+                && packet.getTerm() == state.term() + 1
+                && (logOrder == 0 ? ((Endpoint) state.localEndpoint()).node() < sender.node() : logOrder > 0);
         if (preferred) {
             // The sender may have refused the previous request, when it still had a leader.
             scheduler.execute(node::runPreVote);

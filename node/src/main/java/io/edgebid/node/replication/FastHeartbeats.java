@@ -45,7 +45,9 @@ final class FastHeartbeats {
         long nowNanos = local.getLoop().nanoTime();
         running = member.getLeadershipTerm() != 0 && nowNanos - loadNanos < LOAD_RETENTION_NANOS;
         long timeoutNanos = member.getScheduler().getFastTimeoutNanos();
-        if (!running || nowNanos - startNanos < MEASUREMENT_NANOS || timeoutNanos >= RaftScheduler.LEADER_TIMEOUT_NANOS) {
+        if (!running
+                || nowNanos - startNanos < MEASUREMENT_NANOS
+                || timeoutNanos >= RaftScheduler.LEADER_TIMEOUT_NANOS) {
             timeoutNanos = 0;
         }
         if (timeoutNanos != 0 || advertisedTimeoutNanos != 0) {

@@ -30,8 +30,11 @@ final class MessageValidator {
         switch (message.getBodyCase()) {
             case RAFT -> checkPacket(message.getRaft());
             case STATUS -> checkStatus(message.getStatus());
-            case FAST_HEARTBEAT -> checkCounter("timeout_nanos", message.getFastHeartbeat().getTimeoutNanos());
-case BODY_NOT_SET -> {} } }
+            case FAST_HEARTBEAT ->
+                checkCounter("timeout_nanos", message.getFastHeartbeat().getTimeoutNanos());
+            case BODY_NOT_SET -> {}
+        }
+    }
 
     private static void checkPacket(RaftPacket packet) {
         checkGroup(packet.getGroup(), 1);

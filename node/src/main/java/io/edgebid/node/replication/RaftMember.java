@@ -45,8 +45,8 @@ final class RaftMember {
     private final RaftScheduler scheduler;
     private final RaftNodeImpl node;
     private final FastHeartbeats heartbeats;
-private final FailureDetector failureDetector;
-private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
+    private final FailureDetector failureDetector;
+    private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
     private final LogTruncation truncation = new LogTruncation();
     /** The term in which the replica has been told that it leads, or 0. */
     private int leadershipTerm;
@@ -71,9 +71,10 @@ private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
                 .setTransport(new RaftTransport(local, this))
                 .setStateMachine(new ReplicaStateMachine(local, this))
                 .setStore(new StoreAdapter())
-                .setRaftNodeReportListener(this::handleReport) .build();
-this.heartbeats = new FastHeartbeats(local, this);
-this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
+                .setRaftNodeReportListener(this::handleReport)
+                .build();
+        this.heartbeats = new FastHeartbeats(local, this);
+        this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
     }
 
     /** Creates the only member that has the group's first snapshot, and so the only one that can be elected at first. */
@@ -325,11 +326,15 @@ this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
         return node.state();
     }
 
-    FastHeartbeats getHeartbeats() { return heartbeats; }
+    FastHeartbeats getHeartbeats() {
+        return heartbeats;
+    }
 
-FailureDetector getFailureDetector() { return failureDetector; }
+    FailureDetector getFailureDetector() {
+        return failureDetector;
+    }
 
-RaftScheduler getScheduler() {
+    RaftScheduler getScheduler() {
         return scheduler;
     }
 

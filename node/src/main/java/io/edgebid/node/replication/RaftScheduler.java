@@ -1,12 +1,11 @@
 package io.edgebid.node.replication;
 
-import io.microraft.impl.task.PreVoteTimeoutTask;
-import org.jspecify.annotations.Nullable;
 import io.edgebid.core.leader.SchedulingDelay;
 import io.edgebid.node.platform.EventLoop;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +13,7 @@ import java.time.InstantSource;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives one MicroRaft node its executor, clock and timeouts. Its time is scaled, since it counts in whole seconds. */
 final class RaftScheduler implements RaftNodeExecutor, InstantSource {
@@ -116,8 +116,8 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private void recordLateness(long dueNanos, long nowNanos) {
         schedulingDelay.addSample(dueNanos, nowNanos);
         stallNanos = Math.max(
-                Math.min(nowNanos - dueNanos, LEADER_TIMEOUT_NANOS),
-                stallNanos * StrictMath.pow(2, (stallUpdateNanos - nowNanos) / STALL_HALF_LIFE_NANOS));
+                (double) Math.min(nowNanos - dueNanos, LEADER_TIMEOUT_NANOS),
+                stallNanos * StrictMath.pow(2, (double) (stallUpdateNanos - nowNanos) / STALL_HALF_LIFE_NANOS));
         stallUpdateNanos = nowNanos;
     }
 

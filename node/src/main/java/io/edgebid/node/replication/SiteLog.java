@@ -115,7 +115,8 @@ public final class SiteLog implements ReplicatedLog {
     @Override
     public void handleDisconnection(int node) {
         // Like a message, so that it follows the node's last ones.
-        loop.execute(() -> findMember().ifPresent(member -> member.getFailureDetector().handleDisconnection(node)));
+        loop.execute(() ->
+                findMember().ifPresent(member -> member.getFailureDetector().handleDisconnection(node)));
     }
 
     @Override
@@ -158,8 +159,12 @@ public final class SiteLog implements ReplicatedLog {
         if (message.hasStatus()) {
             handleStatus(sender, message.getStatus(), addressed);
         } else if (message.hasRaft() && addressed) {
-            handlePacket(sender, message.getRaft()); } else if (message.hasFastHeartbeat() && addressed) {
-findMember().ifPresent(member -> member.getFailureDetector().handleHeartbeat(sender, message.getFastHeartbeat().getTimeoutNanos())); }
+            handlePacket(sender, message.getRaft());
+        } else if (message.hasFastHeartbeat() && addressed) {
+            findMember()
+                    .ifPresent(member -> member.getFailureDetector()
+                            .handleHeartbeat(sender, message.getFastHeartbeat().getTimeoutNanos()));
+        }
         if (addressed) {
             scheduleTick();
         }

@@ -52,8 +52,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     /** A live leader sends notices more often. After this a lower term is accepted, so a wrong one does not last. */
     private static final long NOTICE_RETENTION = Timing.fromMillis(3000);
 
-    
-
     private final NodeSettings settings;
     private final Platform platform;
     private final EventLoop loop;
@@ -74,7 +72,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private long noticeNanos = Timing.NEVER;
     private long failedTermCount;
     private long shutdownDeadlineNanos;
-    
+
     private boolean gatewayTickScheduled;
     private boolean joined;
     private boolean blobsCopied;
@@ -169,6 +167,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void handleDisconnection(NodeId peer) {
         if (peer.site().equals(settings.id().site())) {
             log.handleDisconnection(peer.index());
+            deliverIfLeading(controller -> controller.handleDisconnection(peer.index(), loop.nanoTime()));
         }
     }
 

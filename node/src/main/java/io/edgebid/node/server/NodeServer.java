@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.NodeId;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.ProcessExecutorConfig;

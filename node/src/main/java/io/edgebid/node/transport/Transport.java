@@ -229,7 +229,10 @@ public final class Transport implements Network {
     void onDisconnected(Peer peer, Connection connection) {
         peer.removeConnection(connection);
         getDialScheduler(peer).onDisconnected(peer);
-if (!peer.isConnected()) { loop.runTask(() -> receiver.handleDisconnection(peer.getId())); }
+        // A connection for blobs says nothing about the other one.
+        if (!peer.isConnected() && peer.equals(peers.get(peer.getId()))) {
+            loop.runTask(() -> receiver.handleDisconnection(peer.getId()));
+        }
     }
 
     void onDialFailed(Peer peer) {
