@@ -133,11 +133,13 @@ final class BlobFetcher {
         fetch.timeoutCount = 0;
         chunk.getData().copyTo(fetch.data, index * Chunks.CHUNK_BYTES);
         fetch.missingChunks &= ~(1 << index);
-        if (fetch.missingChunks == 0) {
-            // Wrong data is stored under its own digest, and deleted as unused.
-            blobs.storeBlob(
-                    UnsafeByteOperations.unsafeWrap(fetch.data),
-                    stored -> endFetch(fetch, stored.equals(blob) ? Result.STORED : Result.UNREACHABLE));
+        if (fetch.missingChunks != 0) {
+            return;
+        }
+        if (BlobFiles.hasChecksum(blob, fetch.data)) {
+            blobs.storeBlob(blob, UnsafeByteOperations.unsafeWrap(fetch.data), () -> endFetch(fetch, Result.STORED));
+        } else {
+            endFetch(fetch, Result.UNREACHABLE);
         }
     }
 

@@ -7,30 +7,41 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The disk format: one file for each blob, named by its digest and size. Every call blocks. */
+/** The disk format: one file for each blob, named by its digest, checksum and size. Every call blocks. */
 record BlobFiles(Disk disk) {
     private static final Logger LOG = LoggerFactory.getLogger(BlobFiles.class);
     private static final String TEMPORARY_SUFFIX = ".tmp";
-    private static final Pattern NAME_PATTERN = Pattern.compile("blob-([0-9a-f]{64})-([0-9]{1,7})(\\.tmp)?");
+    private static final Pattern NAME_PATTERN =
+            Pattern.compile("blob-([0-9a-f]{64})-([0-9a-f]{8})-([0-9]{1,7})(\\.tmp)?");
 
     static BlobReference computeReference(ByteString data) {
-        MessageDigest digest = Sha256.createDigest();
-        // A read-only buffer would be copied to the digest in small pieces.
-        digest.update(data.toByteArray());
+        byte[] bytes = data.toByteArray();
         return BlobReference.newBuilder()
-                .setSha256(ByteString.copyFrom(digest.digest()))
-                .setSize(data.size())
+                .setSha256(ByteString.copyFrom(Sha256.createDigest().digest(bytes)))
+                .setSize(bytes.length)
+                .setCrc32C(computeChecksum(bytes))
                 .build();
+    }
+
+    /** Takes a hundredth of the time of a digest, which the C1 compiler does not accelerate (journal/large-checkpoints.md). */
+    static boolean hasChecksum(BlobReference blob, byte[] bytes) {
+        return bytes.length == blob.getSize() && computeChecksum(bytes) == blob.getCrc32C();
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 
     /** Deletes what an earlier process left unfinished, and returns the blobs, all of which are then durable. */
@@ -47,7 +58,8 @@ record BlobFiles(Disk disk) {
                 } else {
                     blobs.add(BlobReference.newBuilder()
                             .setSha256(ByteString.fromHex(matcher.group(1)))
-                            .setSize(Integer.parseInt(matcher.group(2)))
+                            .setCrc32C(HexFormat.fromHexDigits(matcher.group(2)))
+                            .setSize(Integer.parseInt(matcher.group(3)))
                             .build());
                 }
             }
@@ -61,11 +73,11 @@ record BlobFiles(Disk disk) {
     }
 
     /** A file gets its name only once it is durable, so a name is proof of a copy. */
-    void writeBlob(BlobReference blob, ByteString data) {
+    void writeBlob(BlobReference blob, byte[] bytes) {
         String name = formatName(blob);
         try {
             try (Disk.File file = disk.openFile(name + TEMPORARY_SUFFIX)) {
-                file.write(0, data.toByteArray());
+                file.write(0, bytes);
                 file.sync();
             }
             disk.renameFile(name + TEMPORARY_SUFFIX, name);
@@ -80,14 +92,14 @@ record BlobFiles(Disk disk) {
     ByteString readBlob(BlobReference blob) {
         String name = formatName(blob);
         try (Disk.File file = disk.openFile(name)) {
-            ByteString data = UnsafeByteOperations.unsafeWrap(file.readAll());
-            if (computeReference(data).equals(blob)) {
-                return data;
+            byte[] bytes = file.readAll();
+            if (hasChecksum(blob, bytes)) {
+                return UnsafeByteOperations.unsafeWrap(bytes);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + name + " in " + disk, e);
         }
-        LOG.warn("deleting {} in {}: its content does not match its digest", name, disk);
+        LOG.warn("deleting {} in {}: its content does not match its checksum", name, disk);
         deleteBlob(blob);
         return null;
     }
@@ -102,6 +114,7 @@ record BlobFiles(Disk disk) {
     }
 
     private static String formatName(BlobReference blob) {
-        return "blob-" + HexFormat.of().formatHex(blob.getSha256().toByteArray()) + "-" + blob.getSize();
+        return "blob-%s-%08x-%s"
+                .formatted(HexFormat.of().formatHex(blob.getSha256().toByteArray()), blob.getCrc32C(), blob.getSize());
     }
 }

@@ -133,7 +133,7 @@ public final class BlobService implements BlobStore {
 
     @Override
     public void storeState(ByteString state, ObjLongConsumer<BlobReference> onStored) {
-        blobs.storeBlob(state, blob -> onStored.accept(blob, loop.nanoTime()));
+        blobs.createBlob(state, blob -> onStored.accept(blob, loop.nanoTime()));
     }
 
     @Override
@@ -142,7 +142,7 @@ public final class BlobService implements BlobStore {
                 blob,
                 toNodeIds(self.site(), owner.listVoters()),
                 onLoaded,
-                _ -> blobs.readBlob(blob, state -> onLoaded.accept(state, loop.nanoTime())));
+                _ -> blobs.readVerifiedBlob(blob, state -> onLoaded.accept(state, loop.nanoTime())));
     }
 
     private void storeBlob(NodeId leader, StoreBlob store) {

@@ -16,11 +16,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The blobs on this node's disk. Hashing and file operations run beside the event loop, and no callback inside a call. */
+/** The blobs on this node's disk. Hashing and file operations run beside the event loop. */
 final class LocalBlobs {
     /** Leaves a background thread to the log's snapshots. */
     private static final int MAX_JOB_COUNT = 3;
-    /** Most reads follow the write at once, and then need neither the disk nor a second digest. */
+    /** Most reads follow the write at once, and then need no disk. */
     private static final int MAX_CACHED_BYTES = 32 << 20;
 
     private final EventLoop loop;
@@ -68,28 +68,44 @@ final class LocalBlobs {
                 .toList();
     }
 
-    /** Runs {@code onStored} once the data is durable. */
-    void storeBlob(ByteString data, Consumer<BlobReference> onStored) {
-        runJob(
-                () -> BlobFiles.computeReference(data),
-                blob -> lockFile(blob, () -> {
-                    Consumer<BlobReference> finish = _ -> {
-                        useNanosByBlob.put(blob, loop.nanoTime());
-                        cacheBlob(blob, data);
-                        unlockFile(blob);
-                        onStored.accept(blob);
-                    };
-                    if (touchBlob(blob)) {
-                        finish.accept(blob);
-                    } else {
-                        runJob(
-                                () -> {
-                                    files.writeBlob(blob, data);
-                                    return blob;
-                                },
-                                finish);
-                    }
-                }));
+    /** Names the data, and runs {@code onStored} once it is durable. */
+    void createBlob(ByteString data, Consumer<BlobReference> onStored) {
+        runJob(() -> BlobFiles.computeReference(data), blob -> storeBlob(blob, data, () -> onStored.accept(blob)));
+    }
+
+    /** Runs {@code onStored}, perhaps inside this call, once {@code data}, which the caller has checked, is durable. */
+    void storeBlob(BlobReference blob, ByteString data, Runnable onStored) {
+        Consumer<BlobReference> finish = _ -> {
+            useNanosByBlob.put(blob, loop.nanoTime());
+            cacheBlob(blob, data);
+            unlockFile(blob);
+            onStored.run();
+        };
+        lockFile(blob, () -> {
+            if (touchBlob(blob)) {
+                finish.accept(blob);
+            } else {
+                runJob(
+                        () -> {
+                            files.writeBlob(blob, data.toByteArray());
+                            return blob;
+                        },
+                        finish);
+            }
+        });
+    }
+
+    /** Reads the blob as {@link #readBlob} does, and also passes null, and deletes it, if it does not have its digest. */
+    void readVerifiedBlob(BlobReference blob, Consumer<@Nullable ByteString> onRead) {
+        readBlob(
+                blob,
+                data -> runJob(
+                        () -> data != null && BlobFiles.computeReference(data).equals(blob), verified -> {
+                            if (!verified && data != null) {
+                                deleteIfUnusedSince(blob, loop.nanoTime() + 1);
+                            }
+                            onRead.accept(verified ? data : null);
+                        }));
     }
 
     /** Passes null to {@code onRead} if the blob is absent or corrupt. */

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.BlobTransfer;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
+import io.edgebid.node.tls.PeerTls;
 import io.edgebid.node.transport.TestNetwork.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +160,33 @@ class TransportTest {
                 }
             }
         }
+    }
+
+    @Test
+    void blobsHaveAConnectionOfTheirOwn() throws Exception {
+        network.startNode(B0);
+        Frame blobFrame = Frame.newBuilder()
+                .setBlobTransfer(BlobTransfer.newBuilder().setPresent(true))
+                .build();
+        try (SSLSocket main = network.connectSocket(A0, B0);
+                SSLSocket blobs = network.connectSocket(A0, TestNetwork.AUTHORITY, B0, PeerTls.BLOB_PROTOCOL)) {
+            main.getOutputStream().write(TestFrames.encodeMessage(createEnvelope(1)));
+            a0.expectFrame(B0, createEnvelope(1));
+            blobs.getOutputStream().write(TestFrames.encodeMessage(blobFrame));
+            a0.expectFrame(B0, blobFrame);
+
+            a0.sendFrame(B0, blobFrame);
+            a0.sendFrame(B0, createEnvelope(2));
+
+            assertThat(readFrame(main)).isEqualTo(createEnvelope(2));
+            assertThat(readFrame(blobs)).isEqualTo(blobFrame);
+        }
+    }
+
+    private static Frame readFrame(SSLSocket socket) throws IOException {
+        int length = ByteBuffer.wrap(socket.getInputStream().readNBytes(FrameCodec.HEADER_BYTES))
+                .getInt();
+        return Frame.parseFrom(socket.getInputStream().readNBytes(length));
     }
 
     @Test
