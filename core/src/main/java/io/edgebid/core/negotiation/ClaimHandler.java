@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 public final class ClaimHandler {
     /** A claim does not hold back its own priority, so a machine that such tasks use may refill for ever. */
-    private static final long EQUAL_PRIORITY_PENALTY = Timing.fromMillis(3_600_000);
+    private static final long EQUAL_PRIORITY_PENALTY = Timing.fromMillis(30_000);
 
     private record Candidate(int machine, long blockedNanos, long holdId) {}
 

@@ -39,6 +39,9 @@ public final class ClaimSender {
     /** How long a machine may be blocked before a better one replaces it. It doubles each time, so it outgrows any task that ends. */
     private static final long FIRST_TIMEOUT = Timing.fromMillis(5000);
 
+    /** The tasks of a machine that has been blocked for longer may never end, so it is not nominated. */
+    private static final long MAX_BLOCKED_TIME = Timing.fromMillis(60_000);
+
     private record Nomination(String site, ClaimQuote quote) {}
 
     private static final class PendingTask {
@@ -143,16 +146,18 @@ public final class ClaimSender {
         Nomination best = candidates.stream()
                 .min(Comparator.comparingLong(candidate -> candidate.quote().getBlockedNanos()))
                 .orElse(null);
-        if (current == null || best == null) {
-            return best;
+        long bestNanos = best == null ? 0 : best.quote().getBlockedNanos();
+        Nomination next = bestNanos <= MAX_BLOCKED_TIME ? best : null;
+        if (current == null) {
+            return next;
         }
+        long currentNanos = current.quote().getBlockedNanos();
         // Machines that have been blocked for about as long would only take turns.
-        if (current.quote().getBlockedNanos()
-                <= Math.max(task.timeoutNanos, 2 * best.quote().getBlockedNanos())) {
+        if (currentNanos <= Math.max(task.timeoutNanos, Math.min(2 * bestNanos, MAX_BLOCKED_TIME))) {
             return current;
         }
-        task.timeoutNanos *= 2;
-        return best;
+        task.timeoutNanos = 2 * (next == null ? currentNanos : task.timeoutNanos);
+        return next;
     }
 
     private List<String> listSites(Demand demand, List<Peer> nearestFirst) {

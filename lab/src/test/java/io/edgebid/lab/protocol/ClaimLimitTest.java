@@ -7,6 +7,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -47,6 +48,10 @@ class ClaimLimitTest extends AbstractProtocolTest {
 
         int claimedMachineCount = Math.min(pendingCount, SITES.size());
         assertThat(placedCount).isEqualTo((SITES.size() * MACHINE_COUNT - claimedMachineCount) * (slotCount - 1));
+        city.advanceMillis(62_000);
+        assertThat(awaitAnswers(startSubmissions(ORIGIN, "late", claimedMachineCount * (slotCount - 1))))
+                .extracting(Answer::getOutcome)
+                .containsOnly(OUTCOME_PLACED);
     }
 
     @ParameterizedTest

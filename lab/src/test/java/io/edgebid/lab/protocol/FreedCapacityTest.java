@@ -1,6 +1,7 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_CLAIMED;
+import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
 import static io.edgebid.core.proto.Outcome.OUTCOME_REFUSED;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_PENDING;
@@ -50,6 +51,20 @@ class FreedCapacityTest extends AbstractProtocolTest {
         city.advanceMillis(2000);
 
         assertRunningAt(TASK, fullSite);
+    }
+
+    @Test
+    void claimThatHasEndedWithoutProgressWaitsLongerNextTime() {
+        makeTaskPending(HOST);
+
+        for (int index = 0; index < 5; index++) {
+            city.advanceMillis(70_000);
+            city.cancelTask(HOST, "small-" + index);
+            assertThat(submitSmallTask(HOST, 0).getOutcome()).isEqualTo(index == 0 ? OUTCOME_PLACED : OUTCOME_REFUSED);
+        }
+        city.advanceMillis(2000);
+
+        assertRunningAt(TASK, HOST);
     }
 
     @Test
