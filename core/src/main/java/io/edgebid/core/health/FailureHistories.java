@@ -50,7 +50,8 @@ public final class FailureHistories {
         FailureHistory.Builder next = history.getFailureCount() > 0 && sinceFailureMs < Uptime.STABLE_DURATION_MS
                 ? history.toBuilder()
                 : FailureHistory.newBuilder().setEvaluated(stable);
-        if (failure.failedMove()) {
+        // A task that was failing already says nothing about the move.
+        if (failure.failedMove() && history.getLocationsCount() == 0) {
             next.setFailedMoveCount(Math.min(history.getFailedMoveCount() + 1, MAX_DOUBLING_COUNT));
         }
         addLocation(next, failure);

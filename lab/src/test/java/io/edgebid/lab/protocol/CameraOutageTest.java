@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,6 +72,23 @@ class CameraOutageTest extends AbstractProtocolTest {
                 .containsOnly(OUTCOME_PLACED);
     }
 
+    @Test
+    void shedsDuringAnOutageDoNotLengthenThePenalty() {
+        // HOST sheds the camera whenever a failure has moved it there.
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(0.9, 0.8, null, null, null, 1.0, null)))
+                .addSite(createSiteWithPolicy(HOST, 1, new SitePolicy(0.5, null, null, null, null, null, null)))
+                .addSite(SPARE, 12, 1)
+                .startCity();
+        injectOutages();
+        placeTasks(ORIGIN, TASK, 1, ORIGIN);
+        runOutage(CAMERAS.subList(0, 1), 200);
+
+        city.advanceMillis(8000);
+
+        assertRunningAt(CAMERAS.getFirst(), ORIGIN);
+    }
+
     private void startCameras(SitePolicy policy) {
         CityFixture.Builder builder = CityFixture.builder();
         List<MachineGroup> machines = List.of(new MachineGroup(4, SLOTS_PER_SITE / 4, 16_384));
@@ -78,11 +96,15 @@ class CameraOutageTest extends AbstractProtocolTest {
         city = builder.addSite(CitySite.of(HOST, null, 1000, machines))
                 .addSite(CitySite.of(SPARE, null, 1000, machines))
                 .startCity();
+        injectOutages();
+        placeTasks(ORIGIN, TASK, CAMERAS.size(), ORIGIN);
+        city.advanceMillis(10_000);
+    }
+
+    private void injectOutages() {
         city.getSimulation()
                 .listNodes()
                 .forEach(node -> node.getProcessModel().setSourceOutage(spec -> offlineCameras.contains(spec.getId())));
-        placeTasks(ORIGIN, TASK, CAMERAS.size(), ORIGIN);
-        city.advanceMillis(10_000);
     }
 
     /** Returns once every camera is ready again. */

@@ -73,7 +73,7 @@ final class OutagePhase {
                     history.add(drainSite(drawElement(random, reader.listSiteIds())));
                     return reader.waitUntilEmpty(() -> settling.listFailures(history), PENALTY_TIMEOUT_NANOS);
                 },
-                () -> ConvergenceCheck.findFailures(city, history),
+                () -> reader.waitUntilEmpty(() -> ConvergenceCheck.findFailures(city, history), RECOVERY_TIMEOUT_NANOS),
                 () -> reader.listSafetyViolations(history)));
     }
 
