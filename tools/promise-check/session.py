@@ -42,7 +42,7 @@ def start_consumer(directory, settings_by_model):
     """Yields the consumer's port and the arguments of `cluster up` that run task.py, then saves the reports."""
     command = [sys.executable, "-I", "-S", str(TOOL_DIRECTORY / "task.py")]
     models = {name: {"command": command} | settings for name, settings in settings_by_model.items()}
-    (directory / "executor.json").write_text(json.dumps({"models": models}))
+    (directory / "executor.json").write_text(json.dumps({"models": models, "stop_timeout_ms": 500}))
     with subprocess.Popen([sys.executable, TOOL_DIRECTORY / "consumer.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as consumer:
         try:
             yield int(consumer.stdout.readline()), ("--process-executor", directory / "executor.json")

@@ -1,7 +1,7 @@
 """The process of each task under `--executor process`. It reports every unit of work to consumer.py.
 
 Its parameters are the consumer's port and a behavior: `plain`, `ignore_sigterm`, `exit_once` (the first execution fails),
-`complete` (it ends the task itself), `fork` (a descendant in another session does the work, and ignores SIGTERM),
+`complete` (it ends the task itself), `fork` (a descendant in another session does the work), `fork_ignore_sigterm`,
 `crash` (every execution fails), `intermittent` (they fail for 2.5 s in every 66 s), `load` (it is ready after 8 s), `hang`
 (never ready), or `stop` or `close_port` (after 2 s of work). It also fails on the slots that BROKEN_SLOTS_FILE lists.
 """
@@ -36,7 +36,7 @@ time.sleep(LOAD_DURATIONS_S.get(behavior, 0))
 listener = socket.create_server(("127.0.0.1", assignment["port"])) if behavior == "close_port" else None
 signals = []
 signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
-if behavior == "fork":
+if behavior.startswith("fork"):
     if os.fork():
         while not signals:
             time.sleep(STEP_PERIOD_S)
@@ -45,7 +45,7 @@ if behavior == "fork":
 consumer = socket.create_connection(("127.0.0.1", int(consumer_port)))
 consumer.sendall(json.dumps(assignment).encode() + b"\n")
 print("edgebid:ready", flush=True)
-while not signals or behavior in ("ignore_sigterm", "fork"):
+while not signals or behavior.endswith("ignore_sigterm"):
     exit_during_outage()
     count += 1
     consumer.sendall(b"%d %d\n" % (time.time_ns() // 1000, count))
