@@ -49,6 +49,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Input from newer or faulty peers](peer-input.md)
 - [Process health](process-health.md)
 - [Stopping a task's processes](process-stop.md)
+- [A node's own delay](own-delay.md)
 - [Stored answers and ended tasks](retained-rows.md)
 - [Peers of another release](rolling-upgrades.md)
 - [Snapshot positions and MicroRaft's ring buffer](snapshot-positions.md)

@@ -51,6 +51,8 @@ The stopped command and the closed port remain: they only clear `ready`, and any
 
 Each new state still gains 1 ms, now always: a final checkpoint can follow a periodic one within the same millisecond of running time.
 
+The section of the manual went from 421 words to 319. The code went only from 571 lines to 566, since a timeout for the whole probe and the clock below were added.
+
 ## The node's own trouble
 
 | Trouble | How its test failed before | Now |

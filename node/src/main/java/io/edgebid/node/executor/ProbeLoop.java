@@ -15,7 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /** Sends a model's probe to one process, until it fails too often or the thread is interrupted. */
-record ProbeLoop(Probe probe, URI url, ProcessHealth health, ActiveClock clock) implements Runnable {
+record ProbeLoop(Probe probe, URI url, ProcessHealth health, TaskOutput output, ActiveClock clock) implements Runnable {
     /** Readiness is not delayed by a whole interval. */
     private static final double MAX_LOADING_INTERVAL_S = 0.25;
     /** As in Kubernetes, so that the URL of a stream can pass. */
@@ -30,18 +30,19 @@ record ProbeLoop(Probe probe, URI url, ProcessHealth health, ActiveClock clock) 
                 double delayS = health.hasBeenReady() ? intervalS : Math.min(intervalS, MAX_LOADING_INTERVAL_S);
                 Thread.sleep(Math.round(delayS * 1000));
                 boolean mustAnswer = health.hasBeenReady();
-                // A name server's trouble, or the time that it takes, is not the process's.
-                boolean resolved = !new InetSocketAddress(url.getHost(), 0).isUnresolved();
-                String error = resolved ? runProbe() : "cannot resolve " + url.getHost();
+                if (new InetSocketAddress(url.getHost(), 0).isUnresolved()) {
+                    // A name server's trouble is not the process's.
+                    output.logLine("the probe was skipped: cannot resolve " + url.getHost());
+                    continue;
+                }
+                String error = runProbe();
                 if (error.isEmpty()) {
-                    failureCount = 0;
-                    health.setProbeReason("");
                     health.recordEvent(Readiness.PROBE);
-                } else if (resolved && mustAnswer && ++failureCount == maxFailureCount) {
-                    health.getFailure()
-                            .complete("the probe failed %d times in a row: %s".formatted(failureCount, error));
-                } else if (mustAnswer ? resolved : !health.hasBeenReady()) {
-                    health.setProbeReason("the probe failed: " + error);
+                }
+                failureCount = mustAnswer && !error.isEmpty() ? failureCount + 1 : 0;
+                health.recordProbe(error, mustAnswer);
+                if (failureCount == maxFailureCount) {
+                    health.getFailure().complete("the probe failed " + failureCount + " times in a row: " + error);
                 }
             }
         } catch (InterruptedException _) {

@@ -27,6 +27,7 @@ final class ProcessHealth {
     private volatile String stopReason = "";
     private volatile String portReason = "";
     private volatile String probeReason = "";
+    private volatile String loadingReason = "if it never prints edgebid:ready, set readiness to start";
 
     private StoppedProcesses stopped = StoppedProcesses.NONE;
     private long stoppedSinceNanos;
@@ -49,7 +50,6 @@ final class ProcessHealth {
             // It may close its port before the next check.
             detectListener();
             recordReport();
-            probeReason = "";
             hasBeenReady = true;
         }
     }
@@ -58,8 +58,11 @@ final class ProcessHealth {
         reportNanos = clock.readNanos();
     }
 
-    void setProbeReason(String reason) {
-        probeReason = reason;
+    /** {@code error} is empty if the probe passed. A process that was still loading need not answer. */
+    void recordProbe(String error, boolean mustAnswer) {
+        String reason = error.isEmpty() ? "" : "the probe failed: " + error;
+        probeReason = mustAnswer ? reason : "";
+        loadingReason = reason.isEmpty() ? loadingReason : reason;
     }
 
     boolean hasBeenReady() {
@@ -86,11 +89,9 @@ final class ProcessHealth {
     void checkProcesses() {
         long nowNanos = clock.readNanos();
         checkStopped(init == null ? StoppedProcesses.NONE : StoppedProcesses.read(init), nowNanos);
-        double startupTimeoutS = requireNonNullElse(model.startupTimeoutS(), Model.DEFAULT_STARTUP_TIMEOUT_S);
-        if (!hasBeenReady && hasPassed(startupTimeoutS, nowNanos)) {
-            String cause =
-                    probeReason.isEmpty() ? "if it never prints edgebid:ready, set readiness to start" : probeReason;
-            failure.complete("the process was not ready within startup_timeout_s, " + startupTimeoutS + ": " + cause);
+        double timeoutS = requireNonNullElse(model.startupTimeoutS(), Model.DEFAULT_STARTUP_TIMEOUT_S);
+        if (!hasBeenReady && hasPassed(timeoutS, nowNanos)) {
+            failure.complete("the process was not ready within startup_timeout_s, " + timeoutS + ": " + loadingReason);
         } else if (hasBeenReady && hasPassed(model.heartbeatTimeoutS(), nowNanos - reportNanos)) {
             failure.complete("the process reported nothing within heartbeat_timeout_s, " + model.heartbeatTimeoutS());
         }

@@ -163,7 +163,7 @@ final class TaskOutput {
         logLine(checkpointError);
     }
 
-    private synchronized void logLine(String line) {
+    synchronized void logLine(String line) {
         if (System.nanoTime() - intervalStartNanos > TimeUnit.SECONDS.toNanos(LOG_INTERVAL_SECONDS)) {
             intervalStartNanos = System.nanoTime();
             intervalLineCount = 0;

@@ -192,7 +192,7 @@ final class TaskProcess implements TaskExecutor.Execution, TaskOutput.Listener {
                 launch.values().withHost(TaskHost.toProbeAddress(launch.values().host()));
         Thread prober = probe == null
                 ? null
-                : startThread(new ProbeLoop(probe, URI.create(values.expandText(probe.url())), health, clock));
+                : startThread(new ProbeLoop(probe, URI.create(values.expandText(probe.url())), health, output, clock));
         CompletableFuture.anyOf(exit, stopRequest, health.getFailure()).join();
         monitor.removeProcess(health);
         if (prober != null) {
