@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.RefusalReason;
@@ -17,8 +18,8 @@ import java.util.TreeSet;
  * deadline, and are refused at that deadline (journal/admission-control.md).
  */
 public final class AdmissionQueue {
-    /** With the window, this takes a burst of 5,000: about what a leader decides before the deadline. */
-    static final int MAX_WAITING_COUNT = 4096;
+    /** With the window, this takes a burst of 3,500 at once. A longer queue would recognize an overload later. */
+    static final int MAX_WAITING_COUNT = 2560;
 
     /** An older request would hardly be decided in time. */
     private static final long MAX_AGE = Timing.DECISION_DEADLINE - Timing.fromMillis(200);
@@ -81,7 +82,8 @@ public final class AdmissionQueue {
         waitingByKey.put(idempotencyKey, entry);
         // The timer does not refer to the entry, which would keep an admitted request's objects alive.
         context.scheduleAt(computeDeadline(entry), () -> refuseIfWaiting(idempotencyKey));
-        if (waiting.size() > MAX_WAITING_COUNT) {
+        // A shed occupies one connection and shows no overload, so only the limit on moves bounds its offloads.
+        if (waiting.size() > MAX_WAITING_COUNT && !IdempotencyKeys.isDerived(idempotencyKey)) {
             refuse(waiting.last());
         }
     }
@@ -133,6 +135,11 @@ public final class AdmissionQueue {
         return isOverloaded(Integer.MIN_VALUE);
     }
 
+    /** Returns whether this node is short of processor time, by how late its timers run. */
+    boolean isSaturated() {
+        return context.getTimers().getDelay().isSaturated();
+    }
+
     /** Refusals of less urgent requests do not count, so an urgent burst is taken whole during their overload. */
     private boolean isOverloaded(int priority) {
         for (long refusalNanos : refusalNanosByPriority.tailMap(priority, true).values()) {
@@ -155,8 +162,7 @@ public final class AdmissionQueue {
     }
 
     private boolean hasRoom() {
-        return window.hasRoom(
-                admissionNanosByKey.size(), context.getTimers().getDelay().isSaturated());
+        return window.hasRoom(admissionNanosByKey.size(), isSaturated());
     }
 
     private void admit(String idempotencyKey, Runnable onAdmitted) {

@@ -90,7 +90,7 @@ public final class RequestTimer {
 
     private boolean isFaultSuspected(Placement winner) {
         // Where processor time is short, a delay is no evidence of a fault.
-        if (context.getTimers().getDelay().isSaturated()) {
+        if (requests.getAdmission().isSaturated()) {
             return false;
         }
         if (winner.getConfirmed() || context.isLocal(winner.getSite())) {

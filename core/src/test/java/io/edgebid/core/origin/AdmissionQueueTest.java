@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
@@ -17,7 +18,9 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +70,7 @@ class AdmissionQueueTest {
     private DoubleSupplier server = () -> 0;
 
     private IntUnaryOperator priorityByIndex = _ -> 5;
+    private IntFunction<String> keyByIndex = index -> "key-" + index;
     private boolean saturated;
     private Answer answer = Answer.getDefaultInstance();
     private double nowMs;
@@ -98,6 +102,18 @@ class AdmissionQueueTest {
 
         assertThat(burst).hasSize(3_000).allMatch(Request::isAdmitted);
         assertThat(serverIdleMs).isLessThan(3_000 * 1e3 / capacityPerSecond + 1);
+    }
+
+    @Test
+    void takesLargestShedWhole() {
+        server = () -> 80;
+        keyByIndex = index -> IdempotencyKeys.deriveKey("shed", index);
+
+        List<Request> shed =
+                IntStream.range(0, 10_000).mapToObj(_ -> sendRequest(5, 0)).toList();
+        advanceTime(2_000);
+
+        assertThat(shed).allMatch(Request::isAdmitted);
     }
 
     @Test
@@ -261,7 +277,7 @@ class AdmissionQueueTest {
     }
 
     private Request sendRequest(int priority, double ageMs) {
-        Request request = new Request("key-" + sentCount++, priority, nowMs - ageMs);
+        Request request = new Request(keyByIndex.apply(sentCount++), priority, nowMs - ageMs);
         queue.enqueue(
                 request.key,
                 priority,

@@ -1,5 +1,7 @@
 package io.edgebid.node.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -23,6 +25,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the requests of one HTTP/1 connection one at a time, as RFC 9112 requires of pipelined requests with side effects.
@@ -65,8 +68,8 @@ final class ResponseQueue {
         }
     }
 
-    private void finishExchange(HttpRequest head, boolean written) {
-        if (written && HttpUtil.isKeepAlive(head)) {
+    private void finishExchange(boolean keepAlive, boolean written) {
+        if (written && keepAlive) {
             exchanges.remove();
             if (!exchanges.isEmpty()) {
                 exchanges.element().start();
@@ -87,50 +90,63 @@ final class ResponseQueue {
         }
     }
 
+    /** Keeps nothing of a started request but what its response needs: each young collection copies the open ones. */
     private final class Exchange implements Responder.Writer, ResponseStream.Sink {
-        private final HttpRequest head;
-        private final Consumer<Responder> handler;
-        private final HttpHeaders headers = new DefaultHttpHeaders();
+        private final HttpVersion version;
+        private final boolean bodyOmitted;
+        private boolean keepAlive;
+        private @Nullable Consumer<Responder> handler;
+        private @Nullable HttpHeaders responseHeaders;
 
         Exchange(HttpRequest head, Consumer<Responder> handler) {
-            this.head = head;
+            this.version = head.protocolVersion();
+            this.bodyOmitted = head.method().equals(HttpMethod.HEAD);
+            this.keepAlive = HttpUtil.isKeepAlive(head);
             this.handler = handler;
         }
 
         void start() {
-            Responder.runHandler(handler, server, this);
+            Consumer<Responder> started = requireNonNull(handler);
+            handler = null;
+            Responder.runHandler(started, server, this);
+        }
+
+        private HttpHeaders getHeaders() {
+            if (responseHeaders == null) {
+                responseHeaders = new DefaultHttpHeaders();
+            }
+            return responseHeaders;
         }
 
         @Override
         public void setHeader(CharSequence name, CharSequence value) {
-            headers.set(name, value);
+            getHeaders().set(name, value);
         }
 
         @Override
         public void writeResponse(HttpResponseStatus status, byte[] body) {
-            HttpUtil.setKeepAlive(headers, head.protocolVersion(), HttpUtil.isKeepAlive(head));
-            ByteBuf content =
-                    head.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body);
+            HttpUtil.setKeepAlive(getHeaders(), version, keepAlive);
+            ByteBuf content = bodyOmitted ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body);
             writeLastPart(new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1, status, content, headers, EmptyHttpHeaders.INSTANCE));
+                    HttpVersion.HTTP_1_1, status, content, getHeaders(), EmptyHttpHeaders.INSTANCE));
         }
 
         @Override
         public ResponseStream startStream() {
-            HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers);
-            if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, getHeaders());
+            if (version.equals(HttpVersion.HTTP_1_0)) {
                 // HTTP/1.0 has no chunks, so only closing the connection ends the body.
-                HttpUtil.setKeepAlive(head, false);
-            } else if (!head.method().equals(HttpMethod.HEAD)) {
+                keepAlive = false;
+            } else if (!bodyOmitted) {
                 HttpUtil.setTransferEncodingChunked(response, true);
             }
-            HttpUtil.setKeepAlive(headers, head.protocolVersion(), HttpUtil.isKeepAlive(head));
+            HttpUtil.setKeepAlive(getHeaders(), version, keepAlive);
             channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
             ResponseStream stream = new ResponseStream(channel.eventLoop(), this);
             ChannelFutureListener closeListener = _ -> stream.markClosed();
             channel.closeFuture().addListener(closeListener);
             stream.onClose(() -> channel.closeFuture().removeListener(closeListener));
-            if (head.method().equals(HttpMethod.HEAD)) {
+            if (bodyOmitted) {
                 stream.end();
             }
             return stream;
@@ -152,7 +168,7 @@ final class ResponseQueue {
         }
 
         private void writeLastPart(LastHttpContent part) {
-            channel.writeAndFlush(part).addListener(write -> finishExchange(head, write.isSuccess()));
+            channel.writeAndFlush(part).addListener(write -> finishExchange(keepAlive, write.isSuccess()));
         }
     }
 }

@@ -73,9 +73,11 @@ public final class Router {
             ClientRequest.Builder call = ClientRequest.newBuilder().setIdempotencyKey(request.parseIdempotencyKey());
             operationSetter.accept(request, call);
             ClientRequest sent = call.setAgeNanos(request.computeAgeNanos()).build();
+            // The callback must not keep the request's headers and body.
+            long firstSentNanos = System.nanoTime() - sent.getAgeNanos();
             service.handleRequest(sent, reply -> {
                 LeaderReplies.sendReply(reply, replyConverter, responder);
-                observer.onLeaderReply(sent, reply, request.computeAgeNanos());
+                observer.onLeaderReply(sent, reply, System.nanoTime() - firstSentNanos);
             });
         });
     }

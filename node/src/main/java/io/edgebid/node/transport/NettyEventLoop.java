@@ -36,7 +36,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final int LISTEN_BACKLOG = 4096;
 
     /** By default Netty's epoll listener accepts one, so a busy loop leaves connections in the backlog for seconds. */
-    private static final int ACCEPTS_PER_ITERATION = 256;
+    private static final int ACCEPTS_PER_ITERATION = LISTEN_BACKLOG;
 
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
