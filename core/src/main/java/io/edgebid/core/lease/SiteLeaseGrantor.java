@@ -11,6 +11,7 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WitnessReply;
 import io.edgebid.core.proto.WitnessRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteLeaseGrantor {
     /** Told about a silent host, and the two steps of a revocation. */
     public interface Listener {
-        /** Called at each tick while the host is not {@linkplain SiteLeaseGrantor#isInContact in contact}. */
+        /** Called while the host is not {@linkplain SiteLeaseGrantor#isInContact in contact}, if its tasks may have changed. */
         void onHostSilent(String host, long silenceNanos);
 
         /** The host gets no more grants, but may still be running its tasks. */
@@ -37,6 +38,7 @@ public final class SiteLeaseGrantor {
     private final PeerTable peers;
     private final WitnessSelector witnessSelector;
     private final Map<String, HostMonitor> monitorsByHost = new HashMap<>();
+    private final Set<String> reportedSilentHosts = new HashSet<>();
     private final Set<String> hostsAwaitingRenewal = new LinkedHashSet<>();
 
     public SiteLeaseGrantor(LeaderContext context, PeerTable peers) {
@@ -70,6 +72,7 @@ public final class SiteLeaseGrantor {
 
     /** Makes sure that a generation covers a task about to be placed at the host. */
     public void openGeneration(String host) {
+        reportedSilentHosts.remove(host);
         if (context.getLedger().findGrantedGeneration(host) == null) {
             writeGeneration(Generation.newBuilder()
                     .setSite(host)
@@ -121,6 +124,7 @@ public final class SiteLeaseGrantor {
 
     /** A host whose lease is being renewed by confirms does not retry lost requests, so its replies count as contact. */
     public void recordStatus(String host) {
+        reportedSilentHosts.remove(host);
         HostMonitor monitor = monitorsByHost.get(host);
         if (monitor != null) {
             monitor.recordContact();
@@ -141,7 +145,9 @@ public final class SiteLeaseGrantor {
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
             String host = generation.getSite();
             HostMonitor monitor = getMonitor(host);
-            if (generation.getRevoked() || monitor.isSuspected()) {
+            if (!generation.getRevoked() && !monitor.isSuspected()) {
+                reportedSilentHosts.remove(host);
+            } else if (reportedSilentHosts.add(host)) {
                 listener.onHostSilent(host, monitor.getLinkSilence());
             }
             if (generation.getRevoked()) {
@@ -203,6 +209,7 @@ public final class SiteLeaseGrantor {
 
     private Generation writeGeneration(Generation.Builder builder) {
         Generation generation = builder.build();
+        reportedSilentHosts.remove(generation.getSite());
         context.write(LedgerRecord.newBuilder().setPutGrantedGeneration(generation));
         return generation;
     }
