@@ -170,14 +170,14 @@ public final class SiteController {
         return views.describeSite().getSite();
     }
 
-    /** Returns the factor by which a shortage of processor time should lengthen the interval between commits. */
-    public double getPacingFactor() {
-        return context.getTimers().getDelay().getPacingFactor();
-    }
-
     /** Returns whether the next output has records to commit. */
     public boolean hasRecords() {
         return context.hasRecords();
+    }
+
+    /** Returns whether no message or command waits for the next output. */
+    public boolean isOutputDeferrable() {
+        return context.isOutputDeferrable() && !components.workers.hasCommands();
     }
 
     /** Returns the frames for this site's nodes that wait for no commit. */
@@ -195,7 +195,7 @@ public final class SiteController {
 
     /** Lets the site messages of a committed output leave with the next {@link #sendEnvelopes}. */
     public void releaseSiteMessages(Output output) {
-        context.getSendableMessages().addAll(output.getSiteMessages());
+        context.releaseSiteMessages(output);
     }
 
     /** Sends what waits for no commit, stamping each envelope with {@code clock} as it leaves. */

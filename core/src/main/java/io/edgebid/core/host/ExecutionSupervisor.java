@@ -361,7 +361,9 @@ public final class ExecutionSupervisor {
             stored = context.writeReservation(changed);
             context.endTransaction();
         }
-        if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
+        if (previous == null) {
+            reporter.reportStart(stored);
+        } else if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
             reportStatus(stored);
         }
     }

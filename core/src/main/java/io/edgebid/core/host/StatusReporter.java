@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
@@ -62,16 +61,23 @@ final class StatusReporter {
         }
     }
 
+    /** Reports an execution's first progress. Its record committed before it started, so only a history must wait. */
+    void reportStart(Reservation reservation) {
+        if (reservation.hasFailures() || reservation.hasCheckpointError()) {
+            reportStatus(reservation);
+        } else {
+            context.sendCommittedStatus(
+                    reservation.getOrigin(), SiteMessage.newBuilder().setStatus(describe(reservation)));
+        }
+    }
+
     /** Reports each task's status as of the next {@link #tick}, or of a later one if there are many. */
     void queueReports(List<Reservation> hosted) {
         hosted.forEach(reservation -> queuedHoldIds.add(reservation.getHoldId()));
     }
 
     /** Returns whether the origin needs the status at once. Another origin learns of first readiness with a renewal. */
-    boolean isUrgent(Reservation reservation, @Nullable ExecutionProgress previous, ExecutionStatus status) {
-        if (previous == null) {
-            return true;
-        }
+    boolean isUrgent(Reservation reservation, ExecutionProgress previous, ExecutionStatus status) {
         return previous.status().getRevision() != status.getRevision()
                 && (previous.hasBeenReady()
                         || context.isLocal(reservation.getOrigin())

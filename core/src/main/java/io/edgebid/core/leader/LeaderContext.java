@@ -13,8 +13,11 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.SiteMessageOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,7 @@ public final class LeaderContext {
     private final TimerQueue timers = new TimerQueue();
     private final Queue<SiteMessage> localMessages = new ArrayDeque<>();
     private final SiteMessages sendableMessages = new SiteMessages();
+    private final Map<String, Integer> withheldStatusCountsBySite = new HashMap<>();
     private Output output = new Output();
     private long nowNanos;
     private long runningSinceNanos;
@@ -163,6 +167,35 @@ public final class LeaderContext {
             localMessages.add(message.build());
         } else {
             output.getSiteMessages().add(site, message.build());
+            countWithheldStatus(site, message, 1);
+        }
+    }
+
+    /**
+     * Sends a status whose facts have all committed, without waiting for other records. It overtakes no earlier status,
+     * since the origin takes the last that it receives for the newest.
+     */
+    public void sendCommittedStatus(String origin, SiteMessage.Builder message) {
+        if (isLocal(origin) || withheldStatusCountsBySite.containsKey(origin)) {
+            send(origin, message);
+        } else {
+            sendImmediately(origin, message);
+        }
+    }
+
+    /** Lets the site messages of a committed output leave with the next envelopes. */
+    public void releaseSiteMessages(Output committed) {
+        committed.getSiteMessages().drain((site, messages) -> {
+            for (SiteMessage message : messages) {
+                sendableMessages.add(site, message);
+                countWithheldStatus(site, message, -1);
+            }
+        });
+    }
+
+    private void countWithheldStatus(String site, SiteMessageOrBuilder message, int change) {
+        if (message.hasStatus() || message.hasLeaseRequest()) {
+            withheldStatusCountsBySite.merge(site, change, (count, _) -> count + change == 0 ? null : count + change);
         }
     }
 
@@ -222,6 +255,11 @@ public final class LeaderContext {
 
     public boolean hasRecords() {
         return output.hasRecords();
+    }
+
+    /** Returns whether no message waits for the current output. */
+    public boolean isOutputDeferrable() {
+        return output.isDeferrable();
     }
 
     public @Nullable Output takeOutput() {

@@ -45,6 +45,11 @@ public final class Output {
         return !entries.isEmpty() || openEntryBytes > 0;
     }
 
+    /** Returns whether nothing waits for this output, and it is less than one entry. */
+    boolean isDeferrable() {
+        return entries.isEmpty() && siteMessages.isEmpty() && nodeFrames.isEmpty();
+    }
+
     boolean isEmpty() {
         return !hasRecords() && siteMessages.isEmpty() && nodeFrames.isEmpty();
     }

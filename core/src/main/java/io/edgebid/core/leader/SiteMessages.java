@@ -15,10 +15,6 @@ public final class SiteMessages {
         bySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(message);
     }
 
-    public void addAll(SiteMessages other) {
-        other.bySite.forEach((site, messages) -> messages.forEach(message -> add(site, message)));
-    }
-
     public void drain(BiConsumer<String, List<SiteMessage>> consumer) {
         bySite.forEach(consumer);
         bySite.clear();

@@ -90,6 +90,8 @@ public final class WorkerLeases {
     private final List<Session> sessionsByMachine = new ArrayList<>();
     private final List<Session> sessionsWithCommand = new ArrayList<>();
     private final Map<Session, WorkerCommand.Builder> suspensions = new LinkedHashMap<>();
+    private List<Session> describedSessions = List.of();
+    private ModelSupport modelSupport = ModelSupport.getDefaultInstance();
     private long sequenceNumber;
 
     public WorkerLeases(LeaderContext context, SiteLeaseHolder siteLeases) {
@@ -118,6 +120,9 @@ public final class WorkerLeases {
             session.reportSentNanos = report.getSentNanos();
             session.shuttingDown = report.getShuttingDown();
             session.released = report.getLeaseReleased();
+            if (!session.models.equals(report.getModelsList()) || session.runsProcesses != report.getRunsProcesses()) {
+                describedSessions = List.of();
+            }
             session.models = report.getModelsList();
             session.runsProcesses = report.getRunsProcesses();
             session.formatVersion = report.getFormatVersion();
@@ -277,22 +282,27 @@ public final class WorkerLeases {
 
     /** Describes what the available machines can run, or returns null if there are none. */
     public @Nullable ModelSupport describeModels() {
-        ModelSupport.Builder support = ModelSupport.newBuilder();
-        Set<List<String>> modelLists = new LinkedHashSet<>();
+        List<Session> available = new ArrayList<>();
         for (Session session : sessionsByNode.values()) {
             if (isAvailable(session)) {
-                modelLists.add(session.models);
-                support.setSimulates(support.getSimulates() || !session.runsProcesses);
-                support.setRunsAnyModel(
-                        support.getRunsAnyModel() || (session.runsProcesses && session.models.isEmpty()));
+                available.add(session);
             }
         }
-        modelLists.stream()
-                .flatMap(List::stream)
-                .distinct()
-                .map(Models::hashName)
-                .forEach(support::addModelHashes);
-        return modelLists.isEmpty() ? null : support.build();
+        // Each probe asks, and the answer seldom changes.
+        if (!available.equals(describedSessions)) {
+            describedSessions = available;
+            modelSupport = ModelSupport.newBuilder()
+                    .setSimulates(available.stream().anyMatch(session -> !session.runsProcesses))
+                    .setRunsAnyModel(
+                            available.stream().anyMatch(session -> session.runsProcesses && session.models.isEmpty()))
+                    .addAllModelHashes(available.stream()
+                            .flatMap(session -> session.models.stream())
+                            .distinct()
+                            .map(Models::hashName)
+                            .toList())
+                    .build();
+        }
+        return available.isEmpty() ? null : modelSupport;
     }
 
     /** Returns whether any node of the site has told this leader that it runs tasks as processes. */
@@ -367,6 +377,10 @@ public final class WorkerLeases {
                 session.node, toFrame(session.incarnation, command).build())));
         suspensions.clear();
         return frames;
+    }
+
+    public boolean hasCommands() {
+        return !sessionsWithCommand.isEmpty();
     }
 
     /** Sends each worker one command with everything decided for it since the last call. */

@@ -219,7 +219,8 @@ public final class Bidder {
     private void sendDecline(String origin, Announcement announcement, DeclineReason reason, boolean revisable) {
         Attempt.Builder attempt =
                 Attempt.newBuilder().setTaskId(announcement.getSpec().getId()).setId(announcement.getAttemptId());
-        context.send(
+        // A decline promises nothing, so it waits for no commit.
+        context.sendImmediately(
                 origin,
                 SiteMessage.newBuilder()
                         .setDecline(Decline.newBuilder()

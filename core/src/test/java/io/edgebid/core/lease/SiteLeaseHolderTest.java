@@ -81,8 +81,7 @@ class SiteLeaseHolderTest {
 
     private List<SiteEnvelope> takeEnvelopes() {
         List<SiteEnvelope> envelopes = new ArrayList<>();
-        context.getSendableMessages()
-                .addAll(requireNonNull(context.takeOutput()).getSiteMessages());
+        context.releaseSiteMessages(requireNonNull(context.takeOutput()));
         new EnvelopeRouter(context, new PeerTable(context, List.of()), LoadReport::getDefaultInstance)
                 .flush(() -> List.of(0), context::getNowNanos, (_, _, envelope, _) -> envelopes.add(envelope));
         return envelopes;

@@ -31,6 +31,9 @@ final class LeaderRuntime {
 
     private static final int MAX_LATENCY_INTERVAL_COUNT = 3;
 
+    /** Records that no message waits for, such as a task's readiness, share the next commit if one comes this soon. */
+    private static final long MAX_DEFERRAL = Timing.fromMillis(120);
+
     private static final class PendingOutput {
         final Output output;
         int incompleteCount;
@@ -51,6 +54,7 @@ final class LeaderRuntime {
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
     private final Pacer pacer = new Pacer(COMMIT_INTERVAL);
+    private long deferralEndNanos = Long.MAX_VALUE;
     private int inFlightCount;
     private long commitLatencyNanos;
     private long wakeNanos = Long.MAX_VALUE;
@@ -117,9 +121,11 @@ final class LeaderRuntime {
             return;
         }
         controller.endBatch(loop.nanoTime());
-        boolean paced = controller.hasRecords() && loop.nanoTime() < pacer.getNextNanos();
+        long commitNanos = computeCommitNanos();
+        boolean paced = loop.nanoTime() < commitNanos;
         Output output = !paced && inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
         if (output != null) {
+            deferralEndNanos = Long.MAX_VALUE;
             enqueue(output);
         }
         while (inFlightCount < ReplicatedLog.MAX_IN_FLIGHT_COUNT && !waitingLogCalls.isEmpty()) {
@@ -131,7 +137,19 @@ final class LeaderRuntime {
         }
         controller.takeImmediateFrames().forEach(this::sendFrame);
         controller.sendEnvelopes(this::sendEnvelope, loop::nanoTime);
-        scheduleWake(Math.min(controller.getNextDueNanos(), paced ? pacer.getNextNanos() : Long.MAX_VALUE));
+        scheduleWake(Math.min(controller.getNextDueNanos(), paced ? commitNanos : Long.MAX_VALUE));
+    }
+
+    /** Returns the earliest time for the next output. */
+    private long computeCommitNanos() {
+        if (!controller.hasRecords()) {
+            return Timing.NEVER;
+        }
+        if (!controller.isOutputDeferrable()) {
+            return pacer.getNextNanos();
+        }
+        deferralEndNanos = Math.min(deferralEndNanos, loop.nanoTime() + MAX_DEFERRAL);
+        return deferralEndNanos;
     }
 
     private void enqueue(Output output) {
@@ -150,7 +168,7 @@ final class LeaderRuntime {
         if (!output.getEntries().isEmpty()) {
             double intervalCount =
                     Math.min(LATENCIES_PER_COMMIT * commitLatencyNanos / COMMIT_INTERVAL, MAX_LATENCY_INTERVAL_COUNT);
-            pacer.recordAction(startNanos, Math.max(intervalCount, controller.getPacingFactor() - 1));
+            pacer.recordAction(startNanos, intervalCount);
         } else if (output.isLeadershipRequired()) {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.confirmLeadership(onComplete));
