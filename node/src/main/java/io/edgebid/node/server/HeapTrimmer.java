@@ -30,6 +30,9 @@ final class HeapTrimmer {
     private static final double POSTPONED_GROWTH_FACTOR = 3;
     private static final long POSTPONED_ALLOWANCE_BYTES = 128L << 20;
 
+    /** Growth between two checks that shows thousands of requests a second, the worst time for a change of leader. */
+    private static final long OVERLOAD_GROWTH_BYTES = 128L << 20;
+
     /** A row is in the heap as objects, in log entries, and in the last snapshot. */
     private static final int HEAP_BYTES_PER_ROW_BYTE = 3;
 
@@ -70,9 +73,10 @@ final class HeapTrimmer {
         if (node.isBusy() || currentBytes * pauseNanosPerByte > MAX_SHORT_PAUSE) {
             long liveBytes = Math.max(trimmedBytes, node.getLiveRowBytes() * HEAP_BYTES_PER_ROW_BYTE);
             // At the limit the JVM collects by itself, whatever the node's role.
-            double limitBytes = Math.min(
-                    liveBytes * POSTPONED_GROWTH_FACTOR + POSTPONED_ALLOWANCE_BYTES,
-                    (trimmedBytes + maxHeapBytes) / 2.0);
+            double limitBytes = (trimmedBytes + maxHeapBytes) / 2.0;
+            if (currentBytes - previousBytes < OVERLOAD_GROWTH_BYTES) {
+                limitBytes = Math.min(limitBytes, liveBytes * POSTPONED_GROWTH_FACTOR + POSTPONED_ALLOWANCE_BYTES);
+            }
             if (currentBytes > limitBytes) {
                 node.transferLeadership(() -> loop.schedule(SUCCESSION_DELAY, this::trimHeap));
             }

@@ -77,6 +77,17 @@ class HeapTrimmerTest implements PausableNode {
     }
 
     @Test
+    void keepsLeadershipDuringAnOverloadUntilTheHeapNearsItsLimit() {
+        busy = true;
+        startTrimmer();
+
+        assertThat(checkHeap(400)).isEqualTo(400);
+        assertThat(checkHeap(800)).isEqualTo(800);
+        assertThat(actions).isEmpty();
+        assertThat(checkHeap(1200)).isEqualTo(liveMib);
+    }
+
+    @Test
     void neverPausesAnIdleLeaderWithALargeHeap() {
         liveMib = 200;
         heapMib = 300;
