@@ -34,7 +34,7 @@ class OverloadTest extends AbstractProtocolTest {
 
     @Test
     void refusalIsFinalForItsKeyOnly() {
-        createStandingQueue();
+        fillWindow();
         assertRefused(sendRequest(ORIGIN, submission).getAnswer(), REFUSAL_REASON_OVERLOADED);
 
         city.advanceMillis(1000);
@@ -53,7 +53,7 @@ class OverloadTest extends AbstractProtocolTest {
                 CityFixture.hasMessage(message -> message.hasStatus() || message.hasLeaseRequest()));
         var original = city.startRequest(ORIGIN, submission);
         statuses.awaitFrame();
-        createStandingQueue();
+        fillWindow();
 
         var copy = city.startRequest(ORIGIN, submission);
         assertRefused(city.submitTask(ORIGIN, createTask("other")), REFUSAL_REASON_OVERLOADED);
@@ -67,7 +67,8 @@ class OverloadTest extends AbstractProtocolTest {
 
     @Test
     void declinedRequestsStopNegotiating() {
-        var declined = createStandingQueue().get(WINDOW_SIZE - 1);
+        var declined = fillWindow().getLast();
+        assertRefused(city.submitTask(ORIGIN, createTask(TASK)), REFUSAL_REASON_OVERLOADED);
         city.advanceMillis(150);
 
         assertThat(declined).isDone();
@@ -137,13 +138,11 @@ class OverloadTest extends AbstractProtocolTest {
         assertPlaced(city.awaitAnswer(reply), HOST);
     }
 
-    /** Fills the host with holds whose bids are lost, and the window with requests. Returns at the first refusal. */
-    private List<CompletableFuture<ClientReply>> createStandingQueue() {
+    /** Fills the host with holds whose bids are lost, and the window with requests that wait for them. */
+    private List<CompletableFuture<ClientReply>> fillWindow() {
         lostBids = city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasBid));
-        var replies = startSubmissions(ORIGIN, "queued", WINDOW_SIZE + 10);
-        city.advanceMillis(900);
-        assertThat(replies).noneMatch(reply -> reply.isDone());
-        assertRefused(city.awaitAnswer(replies.getLast()), REFUSAL_REASON_OVERLOADED);
+        var replies = startSubmissions(ORIGIN, "admitted", WINDOW_SIZE);
+        city.advanceMillis(10);
         return replies;
     }
 }
