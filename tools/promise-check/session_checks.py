@@ -253,8 +253,12 @@ class SessionChecker:
         self.require(rtt_ms <= task["latency_limit_ms"], "P4.latency", decision, rtt_ms, task)
         faults = self.record.describe_faults(decision["sent_us"], decision["answered_us"], (task["site"], answer["site"]))
         if not answer["started"]:
-            self.require(faults, "P3.not_started_without_fault", decision)
-            self.require(answer.get("delay") == "fault" and not answer.keys() & {"fencing_token", "endpoint"},
+            # The origin prepares a move when its request is 1 s old, and its source is still stopping.
+            was_stopping = answer.get("delay") == "preparing" and any(
+                run.site != answer["site"] and run.start_us < decision["answered_us"] and run.end_us > decision["sent_us"] + 700_000
+                for run in runs)
+            self.require(faults or was_stopping, "P3.not_started_without_fault", decision)
+            self.require(answer.get("delay") in ("fault", "preparing") and not answer.keys() & {"fencing_token", "endpoint"},
                          "format.delayed_answer", decision)
             return
         placement = answer["site"], answer["machine"], answer["fencing_token"]

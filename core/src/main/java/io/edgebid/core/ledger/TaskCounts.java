@@ -13,6 +13,7 @@ public final class TaskCounts {
     private int pendingCount;
     private int failingCount;
     private int unreachableCount;
+    private int preparingCount;
     private final Set<String> delayedTaskIds = new LinkedHashSet<>();
 
     /** Returns the state that clients see. The recorded one says only what the origin has decided. */
@@ -28,6 +29,11 @@ public final class TaskCounts {
                 : task.getState();
     }
 
+    /** Returns whether the task's owed move waits only for its stop or its checkpoint. */
+    public static boolean isPreparing(TaskRecord task) {
+        return task.getOwedMove().getPreparing() && task.getPlacement().getUnreachableSinceUnixMillis() == 0;
+    }
+
     public int getPendingCount() {
         return pendingCount;
     }
@@ -41,8 +47,9 @@ public final class TaskCounts {
         return unreachableCount;
     }
 
+    /** Counts the owed moves that a fault delays. */
     public int getDelayedCount() {
-        return delayedTaskIds.size();
+        return delayedTaskIds.size() - preparingCount;
     }
 
     /** Lists the tasks that are owed a move. */
@@ -59,6 +66,7 @@ public final class TaskCounts {
         failingCount +=
                 task.getFailures().getFailureCount() > 0 && !task.getPlacement().getReady() ? sign : 0;
         unreachableCount += task.getPlacement().getUnreachableSinceUnixMillis() != 0 ? sign : 0;
+        preparingCount += isPreparing(task) ? sign : 0;
         if (task.hasOwedMove() && sign > 0) {
             delayedTaskIds.add(task.getSpec().getId());
         } else if (task.hasOwedMove()) {
@@ -70,6 +78,7 @@ public final class TaskCounts {
         pendingCount = source.pendingCount;
         failingCount = source.failingCount;
         unreachableCount = source.unreachableCount;
+        preparingCount = source.preparingCount;
         delayedTaskIds.addAll(source.delayedTaskIds);
     }
 }

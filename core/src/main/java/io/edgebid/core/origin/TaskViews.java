@@ -35,8 +35,7 @@ public final class TaskViews {
                 .setLastFailure(task.getFailures().getLastFailure())
                 .setCheckpointError(task.getCheckpointError());
         if (task.hasOwedMove()) {
-            view.setDelayedMove(task.getOwedMove().getCause())
-                    .setPreparing(task.getOwedMove().getPreparing() && placement.getUnreachableSinceUnixMillis() == 0);
+            view.setDelayedMove(task.getOwedMove().getCause()).setPreparing(TaskCounts.isPreparing(task));
         }
         return view.build();
     }

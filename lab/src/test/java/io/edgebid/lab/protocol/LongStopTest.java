@@ -70,6 +70,7 @@ class LongStopTest extends AbstractLongStopTest {
                         TaskView::getDelayedMove,
                         TaskView::getPreparing)
                 .containsExactly(TASK_STATE_RUNNING, ORIGIN, false, MOVE_CAUSE_OFFLOAD, true);
+        assertThat(city.getSite(ORIGIN).getDelayedMoveCount()).isZero();
         assertRefused(city.offloadTask(ORIGIN, TASK), REFUSAL_REASON_TASK_BUSY);
         assertThat(city.submitTask(HOST, createTask("competitor")).getReason()).isEqualTo(REFUSAL_REASON_NO_CAPACITY);
         awaitReady(TASK);

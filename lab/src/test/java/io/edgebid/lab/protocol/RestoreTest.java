@@ -94,7 +94,8 @@ class RestoreTest {
                             : request.setOffloadTaskId(task.getKey()));
         }
         city.advanceMillis(2000);
-        assertThat(city.getSite(RESTORED).getDelayedMoveCount()).isEqualTo(4);
+        originsByTask.forEach((taskId, origin) ->
+                assertThat(city.getTask(origin, taskId).getPreparing()).isTrue());
         city.listNodes(RESTORED).forEach(SimulatedNode::backUpDisk);
         city.advanceMillis(4000);
 

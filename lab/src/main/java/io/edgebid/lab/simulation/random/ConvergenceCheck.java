@@ -104,7 +104,7 @@ final class ConvergenceCheck {
                         task -> task.getState() == TaskState.TASK_STATE_PENDING,
                         task -> task.getFailureCount() > 0 && !task.getReady(),
                         task -> task.getUnreachableSinceUnixMillis() != 0,
-                        TaskView::hasDelayedMove)
+                        task -> task.hasDelayedMove() && !task.getPreparing())
                 .map(condition -> (int) live.stream().filter(condition).count())
                 .toList();
         if (!listed.equals(List.of(
