@@ -88,7 +88,8 @@ class SlowStopTest {
 
         nodes.get(relocated.machine()).destroy();
         assertThat(awaitMoves().getFirst().machine()).isNotIn(returned.machine(), relocated.machine());
-        assertThat(nodes.get(relocated.machine()).waitFor(Duration.ofSeconds(10))).isTrue();
+        assertThat(nodes.get(relocated.machine()).waitFor(Duration.ofSeconds(10)))
+                .isTrue();
     }
 
     @Test
@@ -113,7 +114,20 @@ class SlowStopTest {
     private void submitTasks(int taskCount) throws Exception {
         for (int index = 0; index < taskCount; index++) {
             TaskSubmission task = new TaskSubmission(
-                    "chat-" + index, TaskKind.CHAT, "chat", 1, 64, 1, 1000, 3600, null, null, index % MACHINE_COUNT, null, null, null);
+                    "chat-" + index,
+                    TaskKind.CHAT,
+                    "chat",
+                    1,
+                    64,
+                    1,
+                    1000,
+                    3600,
+                    null,
+                    null,
+                    index % MACHINE_COUNT,
+                    null,
+                    null,
+                    null);
             assertThat(origin.submitTask(task).join().site()).isEqualTo("a");
         }
         awaitNewExecutions().forEach(task -> tokensByTaskId.put(task.id(), task.fencingToken()));
@@ -130,8 +144,11 @@ class SlowStopTest {
     }
 
     private List<TaskStatus> awaitNewExecutions() throws Exception {
-        waitUntil("each task is ready under a new token", () -> origin.listTasks().join().stream()
-                .allMatch(task -> task.ready() && task.fencingToken() > tokensByTaskId.getOrDefault(task.id(), 0L)));
+        waitUntil(
+                "each task is ready under a new token",
+                () -> origin.listTasks().join().stream()
+                        .allMatch(task ->
+                                task.ready() && task.fencingToken() > tokensByTaskId.getOrDefault(task.id(), 0L)));
         return origin.listTasks().join();
     }
 }

@@ -59,6 +59,10 @@ enum FaultPoint {
     DIRECTORY_CHANGE,
     DIRECTORY_SYNC;
 
+    /** Few runs have a fault armed when they reach one of these, unless they are drawn more often. */
+    static final List<FaultPoint> HANDOVER_STEPS =
+            List.of(SUSPEND, SUSPENDED_STATUS, PREPARE, PREPARED_STATUS, CONFIRM);
+
     static FaultPoint classifyOperation(MemoryDisk.Operation operation) {
         return switch (operation) {
             case WRITE, TRUNCATE -> FILE_WRITE;

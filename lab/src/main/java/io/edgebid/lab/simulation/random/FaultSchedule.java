@@ -128,6 +128,9 @@ final class FaultSchedule implements SimulationListener {
 
     private void addTrigger() {
         triggers.add(new Trigger(drawElement(random, List.of(FaultPoint.values())), random.nextBoolean()));
+        if (random.nextInt(3) == 0) {
+            triggers.add(new Trigger(drawElement(random, FaultPoint.HANDOVER_STEPS), random.nextBoolean()));
+        }
     }
 
     private void failRandomNode() {
