@@ -267,7 +267,7 @@ public final class SiteController {
                 }
             }
             case BID -> components.manager.handleBid(site, message.getBid());
-            case DECLINE -> components.manager.handleDecline(site, message.getDecline());
+            case DECLINE -> components.moves.handleDecline(site, message.getDecline());
             case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
             case PREPARE -> components.host.handlePrepare(site, message.getPrepare());
             case CONFIRM -> components.checkpoints.handleConfirm(site, message.getConfirm());

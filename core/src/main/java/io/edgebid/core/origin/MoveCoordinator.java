@@ -23,6 +23,7 @@ import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
@@ -63,6 +64,8 @@ public final class MoveCoordinator {
     private final TaskTable tasks;
     private final Map<String, Move> movesByTaskId = new HashMap<>();
     private final List<Move> unplacedMoves = new ArrayList<>();
+    /** When each site last declined a task only because of holds. */
+    private final Map<String, Long> heldDeclineNanosBySite = new HashMap<>();
 
     public MoveCoordinator(
             LeaderContext context,
@@ -143,6 +146,13 @@ public final class MoveCoordinator {
                 && !tryPrepare(move)) {
             refuse(move, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, List.of());
         }
+    }
+
+    public void handleDecline(String site, Decline decline) {
+        if (decline.getReason() == DeclineReason.DECLINE_REASON_HELD) {
+            heldDeclineNanosBySite.put(site, context.getNowNanos());
+        }
+        manager.handleDecline(site, decline);
     }
 
     /** Completes the move that is waiting for this status, or else passes it to the origin. */
@@ -370,7 +380,9 @@ public final class MoveCoordinator {
         long nowNanos = context.getNowNanos();
         long overdueNanos = move.startNanos + Timing.SUSPENSION_DEADLINE;
         long dueNanos = Math.min(prepareNanos, overdueNanos);
-        if (!validate(move, task, winner) || ((nowNanos >= dueNanos || isOnAbsentMachine(task)) && tryPrepare(move))) {
+        // A site limits each origin's holds, so these would keep the rest of a burst out for a whole second.
+        boolean obstructing = heldDeclineNanosBySite.getOrDefault(winner.getSite(), Timing.NEVER) >= move.startNanos;
+        if (!validate(move, task, winner) || ((nowNanos >= dueNanos || isOnAbsentMachine(task) || obstructing) && tryPrepare(move))) {
             return;
         }
         if (!task.hasPlacement()) {

@@ -64,7 +64,7 @@ final class Preparations {
                 if (!winner.getPrepared()) {
                     TaskRecord.Builder prepared = task.toBuilder();
                     prepared.getPreparationBuilder().getWinnerBuilder().setPrepared(true);
-                    writer.saveTask(answerPlaced(prepared, Start.PREPARING));
+                    writer.saveTask(prepared);
                 }
             }
             case PLACEMENT_PHASE_GONE, PLACEMENT_PHASE_RETURNED, PLACEMENT_PHASE_COMPLETED ->

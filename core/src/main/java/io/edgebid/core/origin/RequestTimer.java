@@ -79,7 +79,9 @@ public final class RequestTimer {
             return;
         }
         Placement winner = task.hasPreparation() ? task.getPreparation().getWinner() : task.getPlacement();
-        if (Checkpoints.hasBlob(task.getCheckpoint()) && (winner.getPrepared() || winner.getConfirmed())) {
+        boolean travelling =
+                Checkpoints.hasBlob(task.getCheckpoint()) && (winner.getPrepared() || winner.getConfirmed());
+        if (travelling || MoveState.of(task) instanceof MoveState.Prepared) {
             origin.answerUnstarted(task, Start.PREPARING);
         } else if (context.getNowNanos() >= deadline.faultyStartNanos() && isFaultSuspected(winner)) {
             origin.answerUnstarted(task, Start.FAULT);

@@ -55,6 +55,25 @@ class LongStopTest extends AbstractLongStopTest {
         assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
     }
 
+    /** One origin may hold only half of a site's free capacity, so the first winners must not keep theirs as holds. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 3000})
+    void burstFillsTheWinner(int stopMillis) {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 100).addSite(HOST, 3, 100), stopMillis);
+        List<String> taskIds = createIds("task", 300);
+        awaitAnswers(taskIds.stream()
+                .map(id ->
+                        city.startSubmit(ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(1)))
+                .toList());
+
+        List<Answer> answers = awaitAnswers(
+                taskIds.stream().map(id -> city.startOffload(ORIGIN, id)).toList());
+
+        assertThat(answers).filteredOn(answer -> !answer.getSite().equals(HOST)).isEmpty();
+        city.advanceMillis(stopMillis + 1000);
+        assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isZero();
+    }
+
     @Test
     void statusAndEventsFollowTheMove() {
         startTaskAtOrigin(STOP_MILLIS);
