@@ -59,7 +59,7 @@ class SlowStopTest {
                 city.getInventoryFile(),
                 Files.readString(city.getInventoryFile())
                                 .replace("simulate_tasks: true\n", "")
-                                .replace("accelerator_slots: 64", "accelerator_slots: 300")
+                                .replace("accelerator_slots: 64", "accelerator_slots: 400")
                         + "process_executor: {models: {chat: {command: [%s, %s]}}}\n".formatted(python, script));
         city.runInit(0, "");
         for (int node = 0; node <= MACHINE_COUNT; node++) {
@@ -106,9 +106,7 @@ class SlowStopTest {
                         .extracting(PlacementAnswer::outcome, PlacementAnswer::delay)
                         .containsExactly(Outcome.PLACED, PlacementAnswer.DELAY_PREPARING));
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
-        System.out.println("MEASURE answered " + (System.nanoTime() - startNanos) / 1e6);
         assertThat(awaitMoves()).extracting(TaskStatus::site).containsOnly("b");
-        System.out.println("MEASURE ready " + (System.nanoTime() - startNanos) / 1e6);
     }
 
     private void submitTasks(int taskCount) throws Exception {

@@ -42,7 +42,7 @@ sealed interface MoveState {
     record Preparing(Placement winner) implements MoveState {}
 
     /**
-     * The winner has committed the capacity, and the request is answered once it is 1 s old. The move waits for the source to stop or to
+     * The winner has committed the capacity, and the request is answered. The move waits for the source to stop or to
      * lose its lease. If the winner is lost first, the task resumes at its source and an acknowledged move stays owed.
      */
     record Prepared(Placement winner) implements MoveState {}

@@ -44,12 +44,13 @@ final class Preparations {
                 && !hosts.isSilent(task.getPlacement().getSite());
     }
 
-    /** Commits the decision for a task that is still stopping. */
-    void prepareWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request) {
+    /** Commits the decision for a task that is still stopping. {@link RequestTimer} answers an {@code early} one. */
+    void prepareWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request, boolean early) {
         if (!context.isLocal(winner.getSite())) {
             leases.openGeneration(winner.getSite());
         }
-        Preparation.Builder preparation = Preparation.newBuilder().setWinner(winner);
+        Preparation.Builder preparation =
+                Preparation.newBuilder().setWinner(winner).setEarly(early);
         if (request != null) {
             preparation.setRequest(request);
         }
@@ -64,7 +65,8 @@ final class Preparations {
                 if (!winner.getPrepared()) {
                     TaskRecord.Builder prepared = task.toBuilder();
                     prepared.getPreparationBuilder().getWinnerBuilder().setPrepared(true);
-                    writer.saveTask(prepared);
+                    writer.saveTask(
+                            task.getPreparation().getEarly() ? prepared : answerPlaced(prepared, Start.PREPARING));
                 }
             }
             case PLACEMENT_PHASE_GONE, PLACEMENT_PHASE_RETURNED, PLACEMENT_PHASE_COMPLETED ->

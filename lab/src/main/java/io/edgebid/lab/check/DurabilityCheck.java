@@ -99,7 +99,8 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                     "no execution that started during the request matches the answer " + Json.toText(answer)));
         }
         if (!started
-                && !(answer.isPreparing() && (run.hasLargeCheckpoint(task.id()) || wasSlowToStop(task, origin, wait)))
+                && !(answer.isPreparing()
+                        && (run.hasLargeCheckpoint(task.id()) || wasSlowToStop(task, origin, host, wait)))
                 && !run.isDisrupted(origin, host, wait)
                 && Stream.of(origin, host)
                         .noneMatch(site -> run.getDeclarations().hasReload(site, wait))) {
@@ -113,11 +114,18 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     }
 
     /** Returns whether a slow process or a fault kept the task's source from stopping early in the request. */
-    private boolean wasSlowToStop(TaskTimeline task, String origin, Interval wait) {
-        return task.findExecutionBefore(wait.endUs())
-                .filter(source -> run.isDisrupted(origin, source.site(), wait)
-                        || (run.getMaxStopUs() > 0 && source.stopUs() >= wait.startUs() + MAX_QUICK_STOP_US))
-                .isPresent();
+    private boolean wasSlowToStop(TaskTimeline task, String origin, String host, Interval wait) {
+        // The source has the task's capacity, whether or not the task has started there.
+        return task.reservations().stream()
+                        .anyMatch(source -> !source.isHold()
+                                && wait.overlaps(new Interval(source.getStartUs(), source.getEndUs()))
+                                && run.isDisrupted(origin, source.site(), wait))
+                || (run.getMaxStopUs() > 0
+                        && task.executions().stream()
+                                .anyMatch(source -> !source.site().equals(host)
+                                        && source.startUs() < wait.endUs()
+                                        && Math.min(source.stopUs(), source.endUs() + Execution.MAX_STEP_INTERVAL_US)
+                                                >= wait.startUs() + MAX_QUICK_STOP_US));
     }
 
     /** The recall of a task that is at home names its current execution, of whose end the origin may not have heard. */

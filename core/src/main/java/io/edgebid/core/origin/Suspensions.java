@@ -1,0 +1,210 @@
+package io.edgebid.core.origin;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.MoveState.Preparing;
+import io.edgebid.core.origin.MoveState.Starting;
+import io.edgebid.core.origin.MoveState.Suspending;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.Decline;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.TaskRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a move from its award to its decision, which for a running task waits in {@link Suspending}. */
+final class Suspensions {
+    private static final long SUSPEND_RETRY_INTERVAL = Timing.fromMillis(200);
+    /** A stop that began late gets this long first, so that a busy origin's ordinary moves are not prepared. */
+    private static final long MIN_STOP_TIMEOUT = Timing.fromMillis(300);
+
+    private final LeaderContext context;
+    private final MoveTable moves;
+    private final Origin origin;
+    private final RequestTable requests;
+    private final WorkerLeases workers;
+    private final SiteLeaseGrantor leases;
+    /** When each site last declined a task only because of holds. */
+    private final Map<String, Long> heldDeclineNanosBySite = new HashMap<>();
+
+    Suspensions(
+            LeaderContext context,
+            MoveTable moves,
+            Origin origin,
+            RequestTable requests,
+            WorkerLeases workers,
+            SiteLeaseGrantor leases) {
+        this.context = context;
+        this.moves = moves;
+        this.origin = origin;
+        this.requests = requests;
+        this.workers = workers;
+        this.leases = leases;
+    }
+
+    void recordDecline(String site, Decline decline) {
+        if (decline.getReason() == DeclineReason.DECLINE_REASON_HELD) {
+            heldDeclineNanosBySite.put(site, context.getNowNanos());
+        }
+    }
+
+    /** Places the task if it runs nowhere, and otherwise asks its host to suspend it. */
+    void handOver(Move move, Placement awarded) {
+        Placement winner = awarded.toBuilder().setCause(move.demand.cause()).build();
+        TaskRecord task = moves.getTask(move);
+        RefusalReason reason = context.getAge(move.startNanos) >= Timing.SUSPENSION_DEADLINE
+                ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
+                : findRefusalReason(move, task, winner);
+        if (reason != null) {
+            origin.releaseHold(move.spec.getId(), winner);
+            moves.refuse(move, reason, List.of());
+        } else if (task.hasPlacement()) {
+            Suspending suspending = new Suspending(
+                    winner,
+                    Math.max(move.startNanos + Timing.PREPARATION_DEADLINE, context.getNowNanos() + MIN_STOP_TIMEOUT));
+            move.setState(suspending);
+            if (move.request != null) {
+                // Otherwise tasks that are slow to stop would keep the rest of a large shed in the queue.
+                requests.getAdmission()
+                        .release(
+                                move.request.getIdempotencyKey(),
+                                Answer.newBuilder().setRttMs(winner.getRttMs()).build());
+            }
+            context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
+            context.schedule(isOnAbsentMachine(task) ? 0 : SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
+        } else {
+            place(move, task.toBuilder(), winner);
+        }
+    }
+
+    /** Repeats the suspend until the host has reported, or the move is prepared or overdue. */
+    private void reviewSuspension(Move move) {
+        if (!(move.getState() instanceof Suspending(Placement winner, long prepareNanos))) {
+            return;
+        }
+        TaskRecord task = moves.getTask(move);
+        long nowNanos = context.getNowNanos();
+        long overdueNanos = move.startNanos + Timing.SUSPENSION_DEADLINE;
+        long dueNanos = Math.min(prepareNanos, overdueNanos);
+        // A site limits each origin's holds, so these would keep the rest of a burst out for a whole second.
+        boolean obstructing = heldDeclineNanosBySite.getOrDefault(winner.getSite(), Timing.NEVER) >= move.startNanos;
+        boolean due = nowNanos >= dueNanos || isOnAbsentMachine(task);
+        if (!validate(move, task, winner) || ((due || obstructing) && tryPrepare(move, /* early= */ !due))) {
+            return;
+        }
+        if (!task.hasPlacement()) {
+            place(move, task.toBuilder(), winner);
+            return;
+        }
+        if (nowNanos >= overdueNanos) {
+            moves.refuse(move, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, List.of());
+            return;
+        }
+        // A message to this site cannot be lost.
+        if (!context.isLocal(task.getPlacement().getSite())) {
+            context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
+        }
+        context.scheduleAt(
+                Math.min(nowNanos + SUSPEND_RETRY_INTERVAL, nowNanos < dueNanos ? dueNanos : overdueNanos),
+                () -> reviewSuspension(move));
+    }
+
+    /** Returns whether the move was waiting for a stop, and is now decided. After a pause of this leader it is too late. */
+    boolean tryPrepare(Move move, boolean early) {
+        TaskRecord task = moves.getTask(move);
+        if (!(move.getState() instanceof Suspending(Placement winner, long _))
+                || context.getAge(move.startNanos) >= Timing.START_DEADLINE
+                || !origin.isSettled(task)
+                || findRefusalReason(move, task, winner) != null
+                || !origin.getPreparations().canPrepare(task)) {
+            return false;
+        }
+        moves.accept(move, new Preparing(winner), winner);
+        origin.getPreparations().prepareWinner(task, winner, move.describeRequest(), early);
+        return true;
+    }
+
+    /** Returns whether the move can still go ahead, and refuses it if not. */
+    private boolean validate(Move move, TaskRecord task, Placement winner) {
+        RefusalReason reason = findRefusalReason(move, task, winner);
+        if (reason != null) {
+            moves.refuse(move, reason, List.of());
+        }
+        return reason == null;
+    }
+
+    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task, Placement winner) {
+        if (TaskTable.hasEnded(task)) {
+            return RefusalReason.REFUSAL_REASON_TASK_ENDED;
+        }
+        if (leases.isRevoked(winner.getSite())) {
+            return RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
+        }
+        if (isBlockedByMachine(move, task)) {
+            return RefusalReason.REFUSAL_REASON_TASK_BUSY;
+        }
+        if (!origin.acceptsCheckpoint(task, winner)) {
+            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
+        }
+        return origin.canForward(task, winner) ? null : RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
+    }
+
+    private void place(Move move, TaskRecord.Builder task, Placement winner) {
+        OpenRequest request = move.describeRequest();
+        if (request != null) {
+            task.setRequest(request);
+        }
+        moves.accept(move, new Starting(winner), winner);
+        origin.place(task, winner);
+    }
+
+    /** Returns whether the status completed a move. */
+    boolean handleSuspension(String site, PlacementStatus status) {
+        Move move = moves.findMove(status.getAttempt().getTaskId());
+        if (move == null
+                || !(move.getState() instanceof Suspending(Placement winner, long _))
+                || status.getPhase() != PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
+            return false;
+        }
+        TaskRecord task = moves.getTask(move);
+        if (!Placements.matches(task.getPlacement(), site, status.getAttempt())
+                || status.getEpoch() != task.getEpoch()) {
+            return false;
+        }
+        TaskRecord.Builder suspended =
+                task.toBuilder().setCheckpoint(Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint()));
+        if (!validate(move, suspended.build(), winner)) {
+            return false;
+        }
+        place(move, suspended, winner);
+        return true;
+    }
+
+    /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */
+    boolean isBlockedByMachine(Move move, TaskRecord task) {
+        return isOnSilentMachine(task)
+                && (move.request == null || !origin.getPreparations().canPrepare(task));
+    }
+
+    /** Unlike a machine that is only slow, this one is not worth waiting for before the move is prepared. */
+    private boolean isOnAbsentMachine(TaskRecord task) {
+        return isOnSilentMachine(task) && workers.isAbsent(task.getPlacement().getMachine());
+    }
+
+    /** Such a task cannot be suspended until the worker's lease is over, which is after any request's deadline. */
+    boolean isOnSilentMachine(TaskRecord task) {
+        return context.isLocal(task.getPlacement().getSite())
+                && workers.isSilent(task.getPlacement().getMachine());
+    }
+}
