@@ -48,6 +48,7 @@ public final class Bidder {
     private final Map<AnnouncementKey, OpenAnnouncement> openAnnouncements = new LinkedHashMap<>();
 
     private final Map<Long, Bid> unawardedBidsByHoldId = new LinkedHashMap<>();
+    private final GrowthMeter growthMeter;
     private long reviewedChangeCount;
 
     public Bidder(
@@ -58,14 +59,20 @@ public final class Bidder {
         this.policy = policy;
         this.reservations = context.getLedger().getReservations();
         this.capacity = context.getLedger().getCapacity();
+        this.growthMeter = new GrowthMeter(measureForeignShare(), context.getNowNanos());
     }
 
     public LoadReport createReport() {
         return capacityPolicy
                 .describeRoom()
                 .setHoldCount(reservations.getHoldCount())
+                .setGrowth((float) growthMeter.measureGrowth(measureForeignShare(), context.getNowNanos()))
                 .setShedding(shedding.isShedding())
                 .build();
+    }
+
+    private double measureForeignShare() {
+        return capacity.getForeign().getDominantShare(capacity.getTotal());
     }
 
     public void handleAnnouncement(String origin, Announcement announcement) {

@@ -1,284 +1,210 @@
 package io.edgebid.core.negotiation;
 
-import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_LATENCY;
-import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_NO_REPLY;
-
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.BidderFilter.Likelihood;
 import io.edgebid.core.peer.LoadEstimate;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.Prober;
-import io.edgebid.core.proto.DeclineReason;
-import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.peer.Radius;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Chooses who gets a round's announcement. Drawing at random by estimated room is the defense against herding. */
+/**
+ * Chooses who gets a round's announcement. It gathers what the origin knows, and passes it through {@link BidderFilter},
+ * {@link BidderScorer} and {@link WeightedSampler}.
+ */
 final class BidderSelector {
     private static final int MAX_BIDDER_COUNT = 8;
     /** Sites that are probably full take no holds, so a round may ask more of them. */
     private static final int MAX_UNLIKELY_BIDDER_COUNT = 32;
 
-    /** Within a batch, a site that already gets an announcement is this much more likely to get the next few. */
-    private static final double BATCH_AFFINITY = 400;
-
-    /** The same for a host of this origin's tasks while processor time is short: fewer hosts share more envelopes. */
-    private static final double HOST_AFFINITY = 50;
-
-    private static final int MAX_AFFINITY_TASK_COUNT = 8;
-
-    /** The room at a host of this many of an origin's tasks is probably what that origin's own tasks have freed. */
-    private static final int MAJOR_HOST_TASK_COUNT = 16;
-
     private static final double LIKELY_ROOM = 0.75;
-    /**
-     * A report that a site is full or shedding is believed for this long per site within the limit. That bounds the rate
-     * of futile announcements, and a task with only a few sites to choose from always asks them.
-     */
-    private static final long REPORT_VALIDITY_PER_SITE = Timing.fromMillis(20);
+    private static final double MIN_UNLIKELY_WEIGHT = 0.05;
 
-    // A site that has freed nothing for a while is believed for several times that long, within two bounds.
-    private static final int STABILITY_FACTOR = 4;
-    private static final int MAX_VALIDITY_FACTOR = 10;
-    private static final long MAX_REPORT_VALIDITY = Timing.fromMillis(5000);
+    /** One batch takes at most this much of a site's room in a row, since other origins are drawing on it too. */
+    private static final double SHARED_ROOM_FRACTION = 0.25;
 
     /** With this few likely bidders, the origin looks for further candidates. */
     private static final int SHORTAGE_SITE_COUNT = 3;
-
-    private static final int ALWAYS_ASKED_SITE_COUNT = 4;
 
     private static final long ASK_AGAIN_DELAY = Timing.fromMillis(40);
     /** Longer than a failover, so a site that is silent for this long is not worth waiting for. */
     private static final long OUTAGE_SILENCE = Timing.fromMillis(1500);
 
-    /** How likely a site is to bid, in ascending order. */
-    enum Prospect {
-        NONE,
-        LATER,
-        UNLIKELY,
-        LIKELY
-    }
-
     /** The sites to ask now; if there are none, whether one may become worth asking. */
     record Selection(List<Peer> bidders, boolean worthWaiting) {}
 
-    private record Weighted(Peer peer, double weight) {}
+    /** A site that gets the batch's next tasks too, until its estimated room falls to {@code minRoomShare}. */
+    private record SharedBidder(Peer peer, double minRoomShare) {}
 
     private final LeaderContext context;
     private final PeerTable peers;
     private final Prober prober;
     private final SiteLeaseGrantor leases;
     private final NegotiationPolicy policy;
-    private final Steering steering;
-    private final Map<Peer, Integer> batchTaskCounts = new HashMap<>();
-    private final Map<Long, Peer> batchBiddersByLimitNanos = new HashMap<>();
+    private final LimitDistribution limits = new LimitDistribution();
+
+    // These last for one batch. The candidates are sorted nearest first, and empty until the batch needs them.
+    private final Map<Long, SharedBidder> sharedBiddersByReachNanos = new HashMap<>();
+    private List<Peer> candidates = List.of();
+    private long radiusNanos;
 
     BidderSelector(
-            LeaderContext context,
-            PeerTable peers,
-            Prober prober,
-            SiteLeaseGrantor leases,
-            NegotiationPolicy policy,
-            Steering steering) {
+            LeaderContext context, PeerTable peers, Prober prober, SiteLeaseGrantor leases, NegotiationPolicy policy) {
         this.context = context;
         this.peers = peers;
         this.prober = prober;
         this.leases = leases;
         this.policy = policy;
-        this.steering = steering;
+    }
+
+    void recordTask(TaskSpec spec) {
+        limits.recordLimit(Timing.fromLatencyLimit(spec.getLatencyLimitMs()));
     }
 
     void startBatch() {
-        batchTaskCounts.clear();
-        batchBiddersByLimitNanos.clear();
+        sharedBiddersByReachNanos.clear();
+        candidates = List.of();
     }
 
-    /** A batch fills a major host before it draws again, which saves envelopes and scans (journal/single-origin.md). */
+    /** Tasks of one batch that may go equally far share a bidder, and so its envelopes and commits. */
     Selection selectBidders(Negotiation negotiation, boolean burst) {
-        if (negotiation.roundCount > 0 || policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
-            return drawBidders(negotiation, burst);
-        }
-        Peer previous = batchBiddersByLimitNanos.get(negotiation.limitNanos);
-        if (previous != null
-                && context.getLedger().getTasks().countPlacedAt(previous.getId()) >= MAJOR_HOST_TASK_COUNT
-                && isEligible(negotiation, previous)
-                && assess(negotiation, previous, 0) == Prospect.LIKELY
-                && previous.getLoad().estimateRoom(negotiation.resources, context.getNowNanos()) >= LIKELY_ROOM) {
-            batchTaskCounts.merge(previous, 1, Integer::sum);
-            return new Selection(List.of(previous), false);
-        }
-        Selection selection = drawBidders(negotiation, burst);
-        if (selection.bidders().size() == 1) {
-            batchBiddersByLimitNanos.put(
-                    negotiation.limitNanos, selection.bidders().getFirst());
-        }
-        return selection;
-    }
-
-    private Selection drawBidders(Negotiation negotiation, boolean burst) {
-        List<Weighted> likely = new ArrayList<>();
-        List<Weighted> unlikely = new ArrayList<>();
-        boolean worthWaiting = false;
-        List<Peer> addressees = listAddressees(negotiation);
-        long validityNanos = REPORT_VALIDITY_PER_SITE * Math.max(0, addressees.size() - ALWAYS_ASKED_SITE_COUNT);
-        for (Peer peer : addressees) {
-            Prospect prospect = assess(negotiation, peer, validityNanos);
-            if (prospect == Prospect.LATER) {
-                worthWaiting = true;
-            } else if (prospect != Prospect.NONE) {
-                double room = peer.getLoad().estimateRoom(negotiation.resources, context.getNowNanos());
-                if (prospect == Prospect.LIKELY && room >= LIKELY_ROOM) {
-                    likely.add(new Weighted(peer, room * getAffinity(peer, room)));
-                } else {
-                    unlikely.add(new Weighted(peer, Math.clamp(room, 0.05, LIKELY_ROOM)));
-                }
-            }
-        }
-        double scarcity = 1 - (double) likely.size() / Math.max(1, addressees.size());
-        likely.replaceAll(bidder -> new Weighted(
-                bidder.peer(),
-                bidder.weight()
-                        * steering.getWeight(
-                                negotiation.limitNanos,
-                                bidder.peer().getRtt().getUpperBoundNanos(),
-                                scarcity,
-                                bidder.peer().getLoad().estimateDepletion(context.getNowNanos()))));
-        if (likely.size() <= SHORTAGE_SITE_COUNT) {
-            prober.recordShortage(negotiation.limitNanos, negotiation.resources);
-        }
-        if (likely.isEmpty()) {
-            // After a restart, a site may turn out to be within the limit.
-            worthWaiting |= peers.getCandidates().stream()
-                    .anyMatch(peer -> !peer.getRtt().isMeasured()
-                            && !isUnreachable(peer)
-                            && negotiation.demand.allowsSite(peer.getSite()));
-        }
-        if (policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
-            return new Selection(
-                    Stream.concat(likely.stream(), unlikely.stream())
-                            .map(Weighted::peer)
-                            .toList(),
-                    worthWaiting);
+        if (candidates.isEmpty()) {
+            boolean nearestOnly = policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8;
+            candidates = peers.listNearestCandidates(nearestOnly ? MAX_BIDDER_COUNT : Integer.MAX_VALUE);
+            radiusNanos = Radius.computeCommonRadius(candidates);
         }
         // Only declines widen a round. Late replies mean overload or a fault, where more holds would do harm.
         int doublingCount = negotiation.hasUndecidedOffer() ? 0 : Math.min(negotiation.roundCount, MAX_BIDDER_COUNT);
         int bidderCount = (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << doublingCount;
-        return new Selection(
-                likely.isEmpty()
-                        ? draw(unlikely, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT))
-                        : draw(likely, Math.min(bidderCount, MAX_BIDDER_COUNT)),
-                worthWaiting);
+        if (bidderCount > 1
+                || negotiation.roundCount > 0
+                || policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
+            return drawBidders(negotiation, bidderCount);
+        }
+        long reachNanos = Math.min(negotiation.limitNanos, radiusNanos);
+        SharedBidder shared = sharedBiddersByReachNanos.get(reachNanos);
+        if (shared != null && canShare(negotiation, shared)) {
+            return new Selection(List.of(shared.peer()), false);
+        }
+        Selection selection = drawBidders(negotiation, 1);
+        if (selection.bidders().size() == 1) {
+            Peer peer = selection.bidders().getFirst();
+            double roomShare = peer.getLoad().getUnannouncedShare();
+            sharedBiddersByReachNanos.put(reachNanos, new SharedBidder(peer, (1 - SHARED_ROOM_FRACTION) * roomShare));
+        }
+        return selection;
     }
 
     boolean isUnreachable(Peer peer) {
         return peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId());
     }
 
-    private double getAffinity(Peer peer, double room) {
-        int taskCount = batchTaskCounts.getOrDefault(peer, 0);
-        // Other origins are drawing on the same room.
-        double roomShare = room / 4;
-        if (taskCount > 0 && taskCount < Math.min(MAX_AFFINITY_TASK_COUNT, roomShare)) {
-            return BATCH_AFFINITY;
+    private boolean canShare(Negotiation negotiation, SharedBidder shared) {
+        Peer peer = shared.peer();
+        return peer.getLoad().getUnannouncedShare() > shared.minRoomShare()
+                && negotiation.isWithinLimit(peer)
+                && negotiation.allowsSite(peer)
+                && classify(negotiation, peer, 1) == Likelihood.HIGH
+                && estimateSite(negotiation, peer).getExpectedRoom() >= 1;
+    }
+
+    private Selection drawBidders(Negotiation negotiation, int bidderCount) {
+        List<Peer> allowed = new ArrayList<>(candidates.size());
+        int eligibleCount = 0;
+        for (Peer peer : candidates) {
+            if (negotiation.allowsSite(peer) && !isUnreachable(peer)) {
+                allowed.add(peer);
+                eligibleCount += negotiation.isWithinLimit(peer) ? 1 : 0;
+            }
         }
-        boolean busy = context.getTimers().getDelay().getPacingFactor() > 1;
-        return busy && roomShare >= 1 && context.getLedger().getTasks().hasTasksAt(peer.getId()) ? HOST_AFFINITY : 1;
-    }
-
-    private List<Peer> listAddressees(Negotiation negotiation) {
-        List<Peer> addressees = new ArrayList<>(
-                policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8
-                        ? peers.listNearestCandidates(MAX_BIDDER_COUNT)
-                        : peers.getCandidates());
-        addressees.removeIf(peer -> !isEligible(negotiation, peer));
-        return addressees;
-    }
-
-    private static boolean isEligible(Negotiation negotiation, Peer peer) {
-        return negotiation.isWithinLimit(peer)
-                && !negotiation.isSource(peer)
-                && negotiation.demand.allowsSite(peer.getSite());
-    }
-
-    private Prospect assess(Negotiation negotiation, Peer peer, long validityNanos) {
-        if (isUnreachable(peer)) {
-            return Prospect.NONE;
+        // Sites beyond the limit are never drawn, but their room and growth show how scarce the city's room is.
+        List<SiteEstimate> estimates = new ArrayList<>(allowed.size());
+        List<Peer> likely = new ArrayList<>(eligibleCount);
+        List<Peer> unlikely = new ArrayList<>();
+        double growth = 0;
+        boolean worthWaiting = false;
+        for (Peer peer : allowed) {
+            boolean eligible = negotiation.isWithinLimit(peer);
+            growth += peer.getLoad().estimateGrowth(negotiation.resources, context.getNowNanos());
+            Offer previous = negotiation.offers.get(peer);
+            // After a restart, a site may turn out to be within the limit.
+            if (!peer.getRtt().isMeasured() || (previous != null && previous.getState() != Offer.State.CLOSED)) {
+                worthWaiting |= eligible || !peer.getRtt().isMeasured();
+                continue;
+            }
+            Likelihood likelihood = classify(negotiation, peer, eligibleCount);
+            SiteEstimate estimate = likelihood == Likelihood.HIGH ? estimateSite(negotiation, peer) : null;
+            if (estimate != null && estimate.room() >= LIKELY_ROOM) {
+                estimates.add(estimate);
+                if (eligible) {
+                    likely.add(peer);
+                }
+            } else if (eligible && likelihood != Likelihood.NONE) {
+                if (previous != null && context.getAge(previous.getChangeNanos()) < ASK_AGAIN_DELAY) {
+                    worthWaiting = true;
+                } else {
+                    unlikely.add(peer);
+                }
+            }
         }
-        LoadEstimate load = peer.getLoad();
-        LoadReport report = load.getReport();
-        boolean fits = load.fitsReported(negotiation.resources);
+        if (likely.size() <= SHORTAGE_SITE_COUNT) {
+            prober.recordShortage(negotiation.limitNanos, negotiation.resources);
+        }
+        if (policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
+            return new Selection(
+                    Stream.concat(likely.stream(), unlikely.stream()).toList(), worthWaiting);
+        }
+        if (likely.isEmpty()) {
+            double[] weights = unlikely.stream()
+                    .mapToDouble(peer ->
+                            Math.clamp(estimateSite(negotiation, peer).room(), MIN_UNLIKELY_WEIGHT, LIKELY_ROOM))
+                    .toArray();
+            return new Selection(
+                    sample(unlikely, weights, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT)), worthWaiting);
+        }
+        double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
+                .scoreSites(estimates, negotiation.limitNanos);
+        return new Selection(sample(likely, weights, Math.min(bidderCount, MAX_BIDDER_COUNT)), worthWaiting);
+    }
+
+    private Likelihood classify(Negotiation negotiation, Peer peer, int siteCount) {
         Offer previous = negotiation.offers.get(peer);
-        if (previous != null && previous.getState() != Offer.State.CLOSED) {
-            return Prospect.LATER;
-        }
-        if (previous != null && isFinalDecline(previous)) {
-            return Prospect.NONE;
-        }
-        boolean overQuota = negotiation.demand.findExceededQuota(report) != null;
-        long extendedValidityNanos = Math.min(
-                STABILITY_FACTOR * load.getStableNanos(),
-                Math.min(MAX_VALIDITY_FACTOR * validityNanos, MAX_REPORT_VALIDITY));
-        boolean believed =
-                negotiation.startNanos - load.getReportNanos() < Math.max(validityNanos, extendedValidityNanos);
-        boolean full = (!fits || overQuota)
-                && (report.getHoldCount() == 0
-                        || (previous != null && previous.reason != DeclineReason.DECLINE_REASON_HELD));
-        if ((believed
-                        && (full
-                                || (overQuota && negotiation.demand.isBackground())
-                                || (report.getShedding() && negotiation.isRunning())))
-                || (!fits && !load.fitsDeclared(negotiation.resources))) {
-            return Prospect.NONE;
-        }
-        if (previous != null && context.getAge(previous.getChangeNanos()) < ASK_AGAIN_DELAY) {
-            return Prospect.LATER;
-        }
-        return previous != null
-                        || overQuota
-                        || report.getShedding()
-                        || peers.isSilent(peer)
-                        || peer.lacksModel(negotiation.demand.spec())
-                ? Prospect.UNLIKELY
-                : Prospect.LIKELY;
+        Likelihood likelihood = BidderFilter.classify(
+                negotiation.demand,
+                negotiation.resources,
+                peer.getLoad(),
+                negotiation.startNanos,
+                siteCount,
+                previous == null ? null : previous.reason);
+        return likelihood == Likelihood.HIGH && (peers.isSilent(peer) || peer.lacksModel(negotiation.demand.spec()))
+                ? Likelihood.LOW
+                : likelihood;
     }
 
-    /** Returns whether the site declined for a reason that its load report does not show. */
-    private static boolean isFinalDecline(Offer offer) {
-        return switch (offer.reason) {
-            case DECLINE_REASON_UNSPECIFIED,
-                    DECLINE_REASON_MODEL,
-                    DECLINE_REASON_DISTRICT,
-                    DECLINE_REASON_DRAINING,
-                    DECLINE_REASON_TASK_LIMIT,
-                    DECLINE_REASON_FAILED,
-                    DECLINE_REASON_QUARANTINED,
-                    DECLINE_REASON_CLAIMED -> true;
-            case DECLINE_REASON_HELD, DECLINE_REASON_NO_REPLY, DECLINE_REASON_LATENCY -> false;
-            default -> offer.negotiation.demand.targetMachine() != null;
-        };
+    private SiteEstimate estimateSite(Negotiation negotiation, Peer peer) {
+        LoadEstimate load = peer.getLoad();
+        long rttNanos = peer.getRtt().getUpperBoundNanos();
+        return new SiteEstimate(
+                rttNanos,
+                Math.max(1, load.countDeclaredFits(negotiation.resources)),
+                load.estimateRoom(negotiation.resources, context.getNowNanos()),
+                // The report was half a round trip old on arrival, and the announcement takes the other half.
+                load.estimateUncertainty(negotiation.resources, context.getNowNanos() + rttNanos),
+                peer.getRtt().isBorderline(negotiation.limitNanos));
     }
 
-    /** Draws without replacement, with probability proportional to weight. */
-    private List<Peer> draw(List<Weighted> pool, int count) {
+    private List<Peer> sample(List<Peer> pool, double[] weights, int count) {
         List<Peer> drawn = new ArrayList<>();
-        while (drawn.size() < count && !pool.isEmpty()) {
-            double totalWeight = 0;
-            for (Weighted candidate : pool) {
-                totalWeight += candidate.weight();
-            }
-            double remainingWeight = context.getRandom().nextDouble() * totalWeight;
-            int index = 0;
-            while (index < pool.size() - 1 && remainingWeight >= pool.get(index).weight()) {
-                remainingWeight -= pool.get(index).weight();
-                index++;
-            }
-            drawn.add(pool.remove(index).peer());
-            batchTaskCounts.merge(drawn.getLast(), 1, Integer::sum);
+        for (int index : WeightedSampler.sampleIndexes(weights, count, context.getRandom())) {
+            drawn.add(pool.get(index));
         }
         return drawn;
     }

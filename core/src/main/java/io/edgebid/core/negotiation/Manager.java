@@ -1,7 +1,6 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.leader.Pacer;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
@@ -36,14 +35,6 @@ public final class Manager {
     /** How long the first bid waits for a cheaper one. */
     private static final long BID_COLLECTION_TIME = Timing.fromMillis(10);
 
-    private static final long ANNOUNCEMENT_INTERVAL = Timing.fromMillis(25);
-
-    /** Requests that arrive faster than this are announced in batches, which share envelopes and commits. */
-    private static final double TASKS_PER_INTERVAL = 3;
-
-    /** Per unit of timeout factor, a negotiation ends this much earlier, since a saturated host hands over slowly. */
-    private static final long HANDOVER_RESERVE = Timing.fromMillis(100);
-
     /** Further rounds would take processor time from requests that the origin is refusing without any. */
     private static final int MAX_OVERLOAD_ROUND_COUNT = 2;
 
@@ -57,12 +48,9 @@ public final class Manager {
     private final Prober prober;
     private final NegotiationPolicy policy;
     private final BooleanSupplier isOverloaded;
-    private final Steering steering;
     private final BidderSelector selector;
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
     private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
-    private final Pacer announcementPacer = new Pacer(ANNOUNCEMENT_INTERVAL);
-    private final List<Negotiation> unannouncedNegotiations = new ArrayList<>();
     private long lastStartNanos = Timing.NEVER;
     private boolean burst;
 
@@ -78,23 +66,22 @@ public final class Manager {
         this.prober = prober;
         this.policy = policy;
         this.isOverloaded = isOverloaded;
-        this.steering = new Steering(policy.steering());
-        this.selector = new BidderSelector(context, peers, prober, leases, policy, steering);
+        this.selector = new BidderSelector(context, peers, prober, leases, policy);
     }
 
-    /** Notes a task of this origin, wherever it runs, so that steering knows which limits to expect. */
+    /** Notes a task of this origin, wherever it runs, so that selection knows which limits to expect. */
     public void recordTask(TaskSpec spec) {
-        steering.recordLimit(spec);
+        selector.recordTask(spec);
     }
 
     /** Starts a negotiation. {@code onResult} runs once, in a later {@link #advanceNegotiations}. */
     public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
         burst = context.getAge(lastStartNanos) < BURST_GAP;
         lastStartNanos = context.getNowNanos();
-        if (unannouncedNegotiations.isEmpty() && announcementPacer.getNextNanos() > context.getNowNanos()) {
-            context.requestBatchAt(announcementPacer.getNextNanos());
+        if (burst) {
+            prober.recordBurst();
         }
-        unannouncedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
+        changedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
     }
 
     /** Returns whether the open negotiations are waiting for the network, and not for any site's work. */
@@ -158,15 +145,6 @@ public final class Manager {
 
     /** Takes the next step of each negotiation that has changed, the most urgent first. */
     public void advanceNegotiations(Runnable afterEach) {
-        if (!unannouncedNegotiations.isEmpty() && announcementPacer.getNextNanos() <= context.getNowNanos()) {
-            // A large batch shows a dense burst, in which waiting longer fills the next one further.
-            double intervalCount = Math.min(unannouncedNegotiations.size() / TASKS_PER_INTERVAL, 2);
-            announcementPacer.recordAction(
-                    context.getNowNanos(),
-                    Math.max(intervalCount, context.getTimers().getDelay().getPacingFactor() - 1));
-            changedNegotiations.addAll(unannouncedNegotiations);
-            unannouncedNegotiations.clear();
-        }
         if (changedNegotiations.isEmpty()) {
             return;
         }
@@ -184,9 +162,7 @@ public final class Manager {
 
     private void advance(Negotiation negotiation) {
         long nowNanos = context.getNowNanos();
-        long reserveNanos =
-                (long) (HANDOVER_RESERVE * (context.getTimers().getDelay().getTimeoutFactor() - 1));
-        if (nowNanos + reserveNanos >= negotiation.demand.deadlineNanos()) {
+        if (nowNanos >= negotiation.demand.deadlineNanos()) {
             finish(negotiation, Refusals.explain(negotiation, peers, Refusals.findDeadlineReason(negotiation, peers)));
             return;
         }

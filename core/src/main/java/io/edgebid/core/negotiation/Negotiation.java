@@ -59,6 +59,11 @@ final class Negotiation {
         return peer.getId().equals(demand.sourceSite());
     }
 
+    /** Returns whether the task may move to the site, whatever its distance and load. */
+    boolean allowsSite(Peer peer) {
+        return !isSource(peer) && demand.allowsSite(peer.getSite());
+    }
+
     boolean isWithinLimit(Peer peer) {
         return peer.getRtt().getUpperBoundNanos() <= limitNanos;
     }

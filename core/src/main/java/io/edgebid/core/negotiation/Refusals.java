@@ -68,9 +68,8 @@ public final class Refusals {
 
     /** Returns why there is nobody left to ask. */
     static RefusalReason findExhaustionReason(Negotiation negotiation, PeerTable peers, Predicate<Peer> isUnreachable) {
-        List<Peer> others = peers.getCandidates().stream()
-                .filter(peer -> !negotiation.isSource(peer) && negotiation.demand.allowsSite(peer.getSite()))
-                .toList();
+        List<Peer> others =
+                peers.getCandidates().stream().filter(negotiation::allowsSite).toList();
         List<Peer> withinLimit =
                 others.stream().filter(negotiation::isWithinLimit).toList();
         List<Peer> withModel = withinLimit.stream()

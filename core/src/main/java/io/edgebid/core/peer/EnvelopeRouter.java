@@ -84,7 +84,8 @@ public final class EnvelopeRouter {
         SiteEnvelope.Builder header = SiteEnvelope.newBuilder()
                 .setLeader(context.getNode().index())
                 .addAllVoters(voters.get())
-                .setFormatVersion(context.getLedger().getFormatVersion());
+                .setFormatVersion(context.getLedger().getFormatVersion())
+                .setRadiusNanos(peers.getOwnRadiusNanos());
         messages.drain((site, siteMessages) -> {
             context.setTime(clock.getAsLong());
             header.setSent(LeaderTime.newBuilder()
@@ -125,7 +126,12 @@ public final class EnvelopeRouter {
                     }
                 }
                 case RELAYED_RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
-                case PROBE, LEASE_REQUEST, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
+                case PROBE, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
+                case LEASE_REQUEST -> {
+                    peer.expectReply(context.getNowNanos());
+                    reportRequired |=
+                            message.getLeaseRequest().getLease().getOrigin().equals(peer.getId());
+                }
                 case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
                 case CLAIM_QUOTES -> reportRequired = true;
                 case LEASE_GRANT, WITNESS_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, BODY_NOT_SET -> {}

@@ -12,25 +12,26 @@ import java.util.Map;
 public final class LoadEstimate {
     /** The fraction of its declared size that a site without a report is assumed to have free. */
     private static final double PRIOR_FREE_FRACTION = 0.25;
+    /** The same in the origin's own district, which whatever fills the origin is probably filling too. */
+    private static final double NEARBY_FREE_FRACTION = 0.05;
     /** The age at which a report says no more than the prior. */
     private static final long REPORT_LIFETIME = Timing.fromMillis(40_000);
 
-    /** The time over which a site's rate of filling is averaged. */
-    private static final long FILL_WINDOW = Timing.fromMillis(1000);
     /** A burst is not assumed to last longer than this after the last report. */
     private static final long MAX_EXTRAPOLATION = Timing.fromMillis(3000);
 
+    /** Below 1, since a site's growth includes this origin's own tasks, and every origin avoids a site that fills. */
+    private static final double UNCERTAINTY_FACTOR = 0.4;
+
+    private final double priorFreeFraction;
     private final FreeCapacity declared;
     private FreeCapacity reported;
     private long reportNanos = Timing.NEVER;
     private long releaseNanos = Timing.NEVER;
     private Resources announced = Resources.ZERO;
-    /** Of the scarcest resource; 0 before the first report. */
-    private double reportedFreeFraction;
-    /** A moving average of the free fraction, up to the last report. */
-    private double earlierFreeFraction;
 
-    LoadEstimate(Site site) {
+    public LoadEstimate(Site site, boolean inOwnDistrict) {
+        priorFreeFraction = inOwnDistrict ? NEARBY_FREE_FRACTION : PRIOR_FREE_FRACTION;
         LoadReport.Builder empty = LoadReport.newBuilder().setFreeUplinkMbps(site.uplinkMbps());
         site.machines()
                 .forEach(machine ->
@@ -58,7 +59,11 @@ public final class LoadEstimate {
     }
 
     public boolean fitsDeclared(Resources demand) {
-        return declared.countFits(demand) > 0;
+        return countDeclaredFits(demand) > 0;
+    }
+
+    public int countDeclaredFits(Resources demand) {
+        return declared.countFits(demand);
     }
 
     /** Returns the resource that the last report lacks for {@code demand}. */
@@ -76,17 +81,27 @@ public final class LoadEstimate {
         double staleness = Math.min(1, (double) (nowNanos - reportNanos) / REPORT_LIFETIME);
         double priorWeight = staleness * staleness;
         return (1 - priorWeight) * reported.estimateRoom(demand, 1, announced)
-                + priorWeight * declared.estimateRoom(demand, PRIOR_FREE_FRACTION, announced);
+                + priorWeight * declared.estimateRoom(demand, priorFreeFraction, announced);
     }
 
-    /** Returns the multiple of its reported room that the site has lost since, if it kept filling at the same rate. */
-    public double estimateDepletion(long nowNanos) {
-        if (earlierFreeFraction <= reportedFreeFraction || reportedFreeFraction <= 0) {
-            return 0;
-        }
-        return (earlierFreeFraction / reportedFreeFraction - 1)
-                * Math.min(nowNanos - reportNanos, MAX_EXTRAPOLATION)
-                / FILL_WINDOW;
+    /** Returns the share of the reported room that this origin's unanswered announcements leave. */
+    public double getUnannouncedShare() {
+        return (reportNanos == Timing.NEVER ? priorFreeFraction : 1) - announced.getDominantShare(reported.sum);
+    }
+
+    /** Returns how many tasks of this size the site gains per second, if a recent report tells. */
+    public double estimateGrowth(Resources demand, long nowNanos) {
+        return nowNanos - reportNanos > MAX_EXTRAPOLATION || getReport().getGrowth() == 0
+                ? 0
+                : getReport().getGrowth() * declared.countFits(demand);
+    }
+
+    /** Returns how many tasks of this size other origins may have placed there between its report and {@code timeNanos}. */
+    public double estimateUncertainty(Resources demand, long timeNanos) {
+        long ageNanos = timeNanos - reportNanos;
+        double grownShare = getReport().getGrowth() * Timing.toMillis(Math.min(ageNanos, MAX_EXTRAPOLATION)) / 1000;
+        double driftedShare = priorFreeFraction * Math.min(1, (double) ageNanos / REPORT_LIFETIME);
+        return UNCERTAINTY_FACTOR * (grownShare + driftedShare) * declared.countFits(demand);
     }
 
     /** Debits an announcement that the site has not answered yet. */
@@ -98,14 +113,9 @@ public final class LoadEstimate {
         announced = announced.minus(demand);
     }
 
-    void setReport(LoadReport report, long nowNanos) {
+    public void setReport(LoadReport report, long nowNanos) {
         FreeCapacity previous = reported;
         reported = new FreeCapacity(report);
-        double retainedWeight = StrictMath.exp((double) (reportNanos - nowNanos) / FILL_WINDOW);
-        earlierFreeFraction =
-                reportedFreeFraction + retainedWeight * Math.max(0, earlierFreeFraction - reportedFreeFraction);
-        reportedFreeFraction = 1 - declared.sum.minus(reported.sum).getDominantShare(declared.sum);
-
         // What a shedding site frees goes to its own submissions.
         if (reportNanos == Timing.NEVER || (!reported.sum.fitsIn(previous.sum) && !report.getShedding())) {
             releaseNanos = nowNanos;

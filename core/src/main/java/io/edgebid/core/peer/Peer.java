@@ -20,11 +20,14 @@ public final class Peer {
     private static final long GAP_RETENTION = Timing.fromMillis(3000);
 
     private final Site site;
+    private final boolean inOwnDistrict;
+    private final long declaredSlots;
     private final RttEstimator rtt = new RttEstimator();
     private @Nullable LoadEstimate load;
     private @Nullable ModelSupport models;
     private List<Integer> voters;
     private int leader;
+    private long radiusNanos;
     private int formatVersion;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
     private long receiptNanos = Timing.NEVER;
@@ -35,9 +38,10 @@ public final class Peer {
     private long gapNanos = Timing.NEVER;
     private boolean gapReported;
 
-    Peer(Site site) {
+    Peer(Site site, String ownDistrict) {
+        this.inOwnDistrict = !ownDistrict.isEmpty() && ownDistrict.equals(site.district());
         this.site = site;
-
+        this.declaredSlots = site.sumCapacity().acceleratorSlots();
         this.voters = site.listInitialVoters();
         this.leader = voters.isEmpty() ? 0 : voters.getFirst();
     }
@@ -57,7 +61,7 @@ public final class Peer {
     public LoadEstimate getLoad() {
         // Most sites of a large city are only ever probed.
         if (load == null) {
-            load = new LoadEstimate(site);
+            load = new LoadEstimate(site, inOwnDistrict);
         }
         return load;
     }
@@ -116,6 +120,15 @@ public final class Peer {
         return 2 * rtt.getMedianNanos() + REPLY_SLACK;
     }
 
+    long getDeclaredSlots() {
+        return declaredSlots;
+    }
+
+    /** Returns the {@link Radius} that the site advertises; 0 if it has not. */
+    long getRadiusNanos() {
+        return radiusNanos;
+    }
+
     int getLeader() {
         return leader;
     }
@@ -161,6 +174,7 @@ public final class Peer {
             receivedSequenceNumber = 0;
             gapReported = envelope.getGapSeen();
             formatVersion = envelope.getFormatVersion();
+            radiusNanos = envelope.getRadiusNanos();
             latestTime = sent;
             receiptNanos = nowNanos;
             setRoute(envelope.getLeader(), envelope.getVotersList());

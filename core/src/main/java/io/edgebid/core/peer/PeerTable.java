@@ -30,6 +30,7 @@ public final class PeerTable {
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
     private final List<Peer> candidates = new ArrayList<>();
     private long queueingDelayNanos;
+    private long ownRadiusNanos;
 
     /** Starts from what the previous leader knew, so that a failover does not wait for new measurements. */
     public PeerTable(LeaderContext context, List<PeerSummary> inherited) {
@@ -53,7 +54,9 @@ public final class PeerTable {
     public Peer getPeer(String siteId) {
         Peer peer = peersById.get(siteId);
         if (peer == null) {
-            peer = new Peer(context.getDirectory().getSiteOrAbsent(siteId));
+            peer = new Peer(
+                    context.getDirectory().getSiteOrAbsent(siteId),
+                    context.getSite().district());
             peersById.put(siteId, peer);
         }
         return peer;
@@ -64,10 +67,9 @@ public final class PeerTable {
     }
 
     public List<Peer> listNearestCandidates(int count) {
-        return candidates.stream()
-                .sorted(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()))
-                .limit(count)
-                .toList();
+        List<Peer> sorted = new ArrayList<>(candidates);
+        sorted.sort(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()));
+        return sorted.subList(0, Math.min(count, sorted.size()));
     }
 
     /**
@@ -129,6 +131,14 @@ public final class PeerTable {
         candidates.addAll(newCandidates);
         // Otherwise all sites would probe the same few at a time.
         Collections.shuffle(candidates, context.getRandom());
+    }
+
+    long getOwnRadiusNanos() {
+        return ownRadiusNanos;
+    }
+
+    void setOwnRadiusNanos(long nanos) {
+        ownRadiusNanos = nanos;
     }
 
     Collection<Peer> getPeers() {

@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Measures round trips to the candidates at a bounded rate, and asks the nearest few for their load. */
+/** Measures round trips to the candidates at a bounded rate, and asks for the load of the nearest few, or of all in a burst. */
 public final class Prober {
     private static final int MAX_PROBES_PER_TICK = 24;
     private static final int NEIGHBOR_COUNT = 8;
@@ -25,6 +25,9 @@ public final class Prober {
     private static final long INTERVAL_PER_CANDIDATE = Timing.fromMillis(100);
     /** For neighbors, and for hosts, whose tasks must move when the link degrades. */
     private static final long WATCHED_INTERVAL = Timing.fromMillis(2000);
+
+    /** How long a burst is assumed to continue after its latest task. */
+    private static final long BURST_DURATION = Timing.fromMillis(1000);
 
     private static final long SILENT_INTERVAL = Timing.fromMillis(400);
     /** The first outliers are usually a burst, which quick probing would make worse. */
@@ -45,6 +48,7 @@ public final class Prober {
     private final Map<Peer, List<Runnable>> sampleListeners = new HashMap<>();
     private Set<Peer> neighbors = Set.of();
     private long neighborsNanos = Timing.NEVER;
+    private long burstNanos = Timing.NEVER;
     private int nextIndex;
 
     public Prober(LeaderContext context, PeerTable peers, Supplier<@Nullable ModelSupport> modelsSupplier) {
@@ -72,7 +76,9 @@ public final class Prober {
         List<Peer> candidates = peers.getCandidates();
         if (context.getAge(neighborsNanos) >= WATCHED_INTERVAL) {
             neighborsNanos = context.getNowNanos();
-            neighbors = Set.copyOf(peers.listNearestCandidates(NEIGHBOR_COUNT));
+            List<Peer> nearest = peers.listNearestCandidates(Integer.MAX_VALUE);
+            neighbors = Set.copyOf(nearest.subList(0, Math.min(NEIGHBOR_COUNT, nearest.size())));
+            peers.setOwnRadiusNanos(Radius.computeOwnRadius(nearest));
         }
         NavigableSet<Long> pendingLimitsNanos = new TreeSet<>();
         for (TaskRecord task : context.getLedger().getTasks().listPending()) {
@@ -82,11 +88,17 @@ public final class Prober {
         for (int visited = 0; visited < candidates.size() && probeCount < MAX_PROBES_PER_TICK; visited++) {
             nextIndex = (nextIndex + 1) % candidates.size();
             Peer peer = candidates.get(nextIndex);
-            if (isDue(peer, pendingLimitsNanos)) {
-                sendProbe(peer);
+            boolean reportDue = isReportDue(peer);
+            if (reportDue || isDue(peer, pendingLimitsNanos)) {
+                sendProbe(peer, reportDue || neighbors.contains(peer));
                 probeCount++;
             }
         }
+    }
+
+    /** Notes that this site is announcing a burst, during which every candidate's load report is kept fresh. */
+    public void recordBurst() {
+        burstNanos = context.getNowNanos();
     }
 
     /** Notes that no candidate within {@code limitNanos} is likely to have room for {@code demand}. */
@@ -128,6 +140,12 @@ public final class Prober {
         }
         return peers.getCandidates().stream()
                 .allMatch(peer -> peer.getRtt().isSettled() || (ignoreSilent && peers.isSilent(peer)));
+    }
+
+    private boolean isReportDue(Peer peer) {
+        return context.getAge(burstNanos) < BURST_DURATION
+                && context.getAge(peer.getLoad().getReportNanos()) >= WATCHED_INTERVAL
+                && peer.getSilenceNanos(context.getNowNanos()) == 0;
     }
 
     private boolean isDue(Peer peer, NavigableSet<Long> pendingLimitsNanos) {

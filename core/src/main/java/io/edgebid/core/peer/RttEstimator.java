@@ -83,6 +83,11 @@ public final class RttEstimator {
         return false;
     }
 
+    /** Returns whether the link is within {@code limitNanos}, but by so little that jitter can fail {@link #isVerifiedWithin}. */
+    public boolean isBorderline(long limitNanos) {
+        return upperBound <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median) + NOISE / 10;
+    }
+
     /** Returns whether more samples are unlikely to lower the upper bound by much. */
     boolean isSettled() {
         // A sample at the bottom of a wide window suggests that the load that widened it has ended.

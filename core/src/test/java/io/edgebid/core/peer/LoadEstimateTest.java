@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LoadReport;
@@ -11,46 +12,61 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LoadEstimateTest {
-    private final LoadEstimate load = new LoadEstimate(new Site("a", "", 100, List.of(new Machine(0, 100, 1000))));
+    private static final Resources TASK = new Resources(2, 0, 0);
+
+    private static final Site SITE = new Site("a", "", 100, List.of(new Machine(0, 200, 1000)));
+
+    private final LoadEstimate load = new LoadEstimate(SITE, false);
 
     @Test
-    void extrapolatesFillingForAtMostThreeSeconds() {
-        reportFreeSlots(60, 0);
-        reportFreeSlots(40, 1_000);
-        assertThat(estimateDepletion(1_000)).isZero();
-        assertThat(estimateDepletion(2_000)).isCloseTo(0.5, within(1e-9));
-        assertThat(estimateDepletion(20_000)).isCloseTo(1.5, within(1e-9));
+    void assumesAQuarterIsFreeUntilItHasAReportAndOnceThatIsOld() {
+        assertThat(load.estimateRoom(TASK, 0)).isEqualTo(25);
+        setReport(120, 0);
+        assertThat(load.estimateRoom(TASK, 0)).isEqualTo(60);
+        assertThat(load.estimateRoom(TASK, Timing.fromMillis(60_000))).isEqualTo(25);
     }
 
     @Test
-    void expectsNoDepletionAfterFirstReportOrRelease() {
-        reportFreeSlots(40, 0);
-        assertThat(estimateDepletion(1_000)).isZero();
-        reportFreeSlots(60, 1_000);
-        assertThat(estimateDepletion(2_000)).isZero();
+    void assumesLessIsFreeInItsOwnDistrict() {
+        assertThat(new LoadEstimate(SITE, true).estimateRoom(TASK, 0)).isEqualTo(5);
     }
 
     @Test
-    void forgetsFillingOnceReportsAreSteady() {
-        reportFreeSlots(60, 0);
-        reportFreeSlots(40, 1_000);
-        reportFreeSlots(40, 1_010);
-        assertThat(estimateDepletion(2_010)).isGreaterThan(0.45);
-        reportFreeSlots(40, 6_000);
-        assertThat(estimateDepletion(7_000)).isLessThan(0.01);
+    void debitsUnansweredAnnouncements() {
+        setReport(120, 0);
+        load.addAnnounced(new Resources(30, 0, 0));
+        assertThat(load.estimateRoom(TASK, 0)).isEqualTo(45);
+        assertThat(load.getUnannouncedShare()).isEqualTo(0.75);
     }
 
-    private void reportFreeSlots(int slotCount, int timeMillis) {
+    @Test
+    void growsUncertainWithAgeAndFasterAtASiteThatIsFilling() {
+        setReport(120, 0);
+        assertThat(estimateUncertainty(0)).isZero();
+        assertThat(estimateUncertainty(1000)).isStrictlyBetween(0.0, 1.0);
+        setReport(120, 0.1f);
+        assertThat(estimateUncertainty(1000)).isGreaterThan(4);
+    }
+
+    @Test
+    void extrapolatesGrowthForAtMostThreeSeconds() {
+        setReport(120, 0.1f);
+        assertThat(load.estimateGrowth(TASK, Timing.fromMillis(3000))).isCloseTo(10, within(1e-6));
+        assertThat(load.estimateGrowth(TASK, Timing.fromMillis(3001))).isZero();
+        assertThat(estimateUncertainty(6000)).isLessThan(estimateUncertainty(3000) + 1);
+    }
+
+    private void setReport(int freeSlots, float growth) {
         load.setReport(
                 LoadReport.newBuilder()
-                        .addFreeSlots(slotCount)
+                        .addFreeSlots(freeSlots)
                         .addFreeMemoryMib(1000)
-                        .setFreeUplinkMbps(100)
+                        .setGrowth(growth)
                         .build(),
-                Timing.fromMillis(timeMillis));
+                0);
     }
 
-    private double estimateDepletion(int timeMillis) {
-        return load.estimateDepletion(Timing.fromMillis(timeMillis));
+    private double estimateUncertainty(int timeMillis) {
+        return load.estimateUncertainty(TASK, Timing.fromMillis(timeMillis));
     }
 }

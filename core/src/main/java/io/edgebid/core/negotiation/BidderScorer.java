@@ -1,0 +1,80 @@
+package io.edgebid.core.negotiation;
+
+import java.util.List;
+
+/**
+ * The second step of selection: the weight of each likely bidder. Pure.
+ *
+ * <p>A wait is two round trips to the winner, so the farthest winners set a burst's tail, and only sites within a radius
+ * get a weight. Within it the far ones come first, since tighter limits and neighboring origins need the near ones. The
+ * radius widens once the room within it is needed. journal/selection.md has the measurements.
+ *
+ * @param radiusNanos the radius while room is ample
+ * @param growth how many tasks the sites are gaining per second
+ * @param steering see {@link NegotiationPolicy#steering}
+ */
+record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, double steering) {
+    /** Room is reserved for this much further demand. A burst that lasts longer renews the reserve as it goes. */
+    private static final double FORECAST_SECONDS = 2;
+
+    private static final double SPREAD_PER_UNCERTAINTY = 1.5;
+    private static final double MIN_SPREAD_SHARE = 0.05;
+
+    /** A site's nearness rises by this with each spread of room that lies beyond it, and by 1 if it is reserved. */
+    private static final double NEARNESS_PER_SPREAD = 0.375;
+
+    /** The cost of a certain decline. A cost of 1 divides a weight by e. */
+    private static final double RISK_COST = 8;
+
+    /** Returns a weight for each of the leading {@code sites} that may be asked. {@code sites} is sorted nearest first. */
+    double[] scoreSites(List<SiteEstimate> sites, long limitNanos) {
+        int eligibleCount = 0;
+        double totalRoom = 0;
+        double totalUncertainty = 0;
+        for (SiteEstimate site : sites) {
+            eligibleCount += site.rttNanos() <= limitNanos ? 1 : 0;
+            totalRoom += site.getExpectedRoom();
+            totalUncertainty += site.uncertainty();
+        }
+        // All origins draw from stale reports, so they must spread over at least what they take meanwhile.
+        double spread = Math.max(1, Math.max(SPREAD_PER_UNCERTAINTY * totalUncertainty, MIN_SPREAD_SHARE * totalRoom));
+        double demand = Math.min(totalRoom, FORECAST_SECONDS * growth);
+        int reservedCount = countReservedSites(sites.subList(0, eligibleCount), demand);
+        int count = reservedCount;
+        for (double room = 0;
+                count < eligibleCount && (room < spread || sites.get(count - 1).rttNanos() < radiusNanos);
+                count++) {
+            room += sites.get(count).getExpectedRoom();
+        }
+        double[] weights = new double[count];
+        double fartherRoom = 0;
+        for (int index = count - 1; index >= 0; index--) {
+            SiteEstimate site = sites.get(index);
+            double nearness = NEARNESS_PER_SPREAD * fartherRoom / spread + (index < reservedCount ? 1 : 0);
+            double cost = steering * nearness + RISK_COST * site.estimateRisk();
+            // In proportion to size among sites that are equally full, and more than that to the emptier ones.
+            weights[index] =
+                    Math.max(Double.MIN_NORMAL, site.room() * site.room() / site.size() * StrictMath.exp(-cost));
+            fartherRoom += site.getExpectedRoom();
+        }
+        return weights;
+    }
+
+    /** Returns how many of the nearest sites are needed by those of {@code demand} further tasks that are tighter. */
+    private int countReservedSites(List<SiteEstimate> sites, double demand) {
+        int reservedCount = 0;
+        double room = 0;
+        double confinedShare =
+                sites.isEmpty() ? 0 : limits.getShareBelow(sites.getFirst().rttNanos());
+        for (int count = 1; count < sites.size() && room < demand && steering > 0; count++) {
+            room += sites.get(count - 1).getExpectedRoom();
+            // The tasks that can use only the first count sites. If there are more than before, some can use the last.
+            double share = limits.getShareBelow(sites.get(count).rttNanos());
+            if (share > confinedShare && room < demand * share) {
+                reservedCount = count;
+            }
+            confinedShare = share;
+        }
+        return reservedCount;
+    }
+}
