@@ -32,8 +32,10 @@ A collection takes 35 to 55 ms on an idle node, and 190 to 290 ms with these tas
 
 So the collector stays. Passing on the leadership before every collection would be simplest, but a takeover at this size blocks the successor for 130 ms and
 restarts the open negotiations, and the old thresholds asked for one every 20 to 30 s. For a small idle leader it would replace a harmless pause with
-an election. So a collection that is predicted to be short runs in place while nobody places tasks, and any other is rare and follows a transfer.
+an election. So a heap of up to 256 MiB is collected in place while nobody places tasks, and any other is rare and follows a transfer.
 Our first version transferred in the middle of the 19,000 submissions, for growth that was live data; the limit now counts the ledger's rows.
+We also tried to predict the pause from the previous one, first in proportion to the heap and then by adding the growth. The first pause is mostly fixed cost,
+and took up to 185 ms while 36 nodes started, so both postponed the collections of small heaps: a soak's largest node reached 367 MiB in 11 minutes.
 The checks have jitter, since all three voters had paused in the same second.
 
 Young collections grew with the heap, to 136 ms. A young generation of at most 64 MiB bounds them.

@@ -19,8 +19,8 @@ final class HeapTrimmer {
     /** Voters grow alike, and two that pause together stop the site's commits. */
     private static final long CHECK_JITTER = CHECK_INTERVAL / 2;
 
-    /** An idle leader that pauses this long between two heartbeats stays within the leader timeout. */
-    private static final long MAX_SHORT_PAUSE = Timing.fromMillis(150);
+    /** Collecting this takes up to about 150 ms, which an idle leader's followers tolerate. */
+    private static final long MAX_SMALL_HEAP_BYTES = 256L << 20;
 
     /** Clients and other sites use a former leader until they have heard of its successor. */
     private static final long SUCCESSION_DELAY = Timing.fromMillis(1000);
@@ -44,8 +44,6 @@ final class HeapTrimmer {
     private final PausableNode node;
     private long trimmedBytes;
     private long previousBytes;
-    /** Of the last collection, per byte of the heap before it. */
-    private double pauseNanosPerByte;
 
     HeapTrimmer(
             EventLoop loop,
@@ -70,7 +68,7 @@ final class HeapTrimmer {
 
     private void checkGrowth() {
         long currentBytes = heapBytes.getAsLong();
-        if (node.isBusy() || currentBytes * pauseNanosPerByte > MAX_SHORT_PAUSE) {
+        if (node.isBusy() || currentBytes > MAX_SMALL_HEAP_BYTES) {
             long liveBytes = Math.max(trimmedBytes, node.getLiveRowBytes() * HEAP_BYTES_PER_ROW_BYTE);
             // At the limit the JVM collects by itself, whatever the node's role.
             double limitBytes = (trimmedBytes + maxHeapBytes) / 2.0;
@@ -97,10 +95,7 @@ final class HeapTrimmer {
     }
 
     private void trimHeap() {
-        long untrimmedBytes = heapBytes.getAsLong();
-        long startNanos = loop.nanoTime();
         fullCollection.run();
-        pauseNanosPerByte = (double) (loop.nanoTime() - startNanos) / untrimmedBytes;
         trimmedBytes = heapBytes.getAsLong();
         previousBytes = trimmedBytes;
     }

@@ -18,7 +18,7 @@ public final class ManualEventLoop implements EventLoop {
             nowNanos = Math.max(nowNanos, timer.dueNanos());
             timer.task().run();
         }
-        nowNanos = Math.max(nowNanos, endNanos);
+        nowNanos = endNanos;
     }
 
     @Override

@@ -45,11 +45,9 @@ class HeapTrimmerTest implements PausableNode {
         onFinished.run();
     }
 
-    /** A collection takes 1 ms for each MiB of the heap. */
     private void startTrimmer() {
         Runnable fullCollection = () -> {
             actions.add("collect");
-            loop.advanceMillis(heapMib);
             heapMib = liveMib;
         };
         new HeapTrimmer(loop, NO_JITTER, () -> heapMib << 20, 2048L << 20, fullCollection, this).start();
