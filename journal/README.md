@@ -5,6 +5,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Baseline](baseline.md)
 - [Negotiation policy](negotiation-policy.md)
 - [Scarce capacity in a large city](scarce-capacity.md)
+- [Selecting bidders within a radius](selection.md)
 - [Admission control and overload](admission-control.md)
 - [Handover](handover.md)
 - [Moves that no client names](self-management.md)

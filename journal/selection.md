@@ -1,0 +1,88 @@
+# Selecting bidders within a radius
+
+## Problem
+
+A placement takes two round trips to its winner. Release 0.2.0 drew winners from the whole city and steered loose tasks to its far
+side, so `stadium`'s p99 was two round trips of about 78 ms. It also delayed announcements by up to 50 ms to collect batches.
+
+## Roofline
+
+| Limit on `stadium` | p99, ms |
+|---|---|
+| A linear program that knows all requests needs a radius of 35 ms | 70 |
+| An online rule with the best fixed radius that we tried, 42 ms, simulated | 88 |
+| The rule below, which is not told the radius, simulated | 94 |
+| Real processes add four commits and their wake-ups | See [performance](../docs/performance.md) |
+
+An origin cannot know a burst's size. Halfway through `stadium`, which takes 72% of the spare slots, the city's room would last 4.9 s
+at the current rate. In a steady burst that takes all of them, it is 5.0 s. Only the later trend tells the two apart.
+
+## Method
+
+`simulate --processes-per-site 3` on the reference cities, the 17 shapes of `tools/simulate-shapes`, 11 harder ones in which offloads free
+nothing or demand is near the spare capacity, and three variants of the references: **tight** (24% less spare), **far** (55% of the nearer
+half's spare removed) and **blind** (`herding` in 20 ms, so that no report arrives in time). Cells are placed share in % / p99 in ms, from
+one run each. Near-neutral changes move p99 by 3 ms, and a share of 300 requests by 0.6 points.
+
+## Trials
+
+Each row adds to the last kept one.
+
+| Change | `stadium` | Tight | Far | Small mixed machines | Kept |
+|---|---|---|---|---|---|
+| Release 0.2.0 | 100.0 / 163 | 99.9 / 172 | 98.7 / 182 | 99.7 / 102 | |
+| No batching delay; reports from all sites in a burst; the smallest radius that holds the next second's demand | 99.8 / 116 | 98.4 / 140 | 96.9 / 133 | 95.0 / 70 | Yes |
+| A minimum radius, around 60% of the origin's candidates' slots; far sites first; avoid borderline links | 100.0 / 113 | 99.9 / 146 | 98.5 / 140 | 99.0 / 73 | Yes |
+| Widen later: keep 5% of the room inside, not 25%, and reserve for 2 s, not 3 | 100.0 / 104 | 99.6 / 131 | 97.7 / 131 | | Yes |
+| ... reserving for 1 s | 100.0 / 99 | 99.0 / 128 | 97.2 / 129 | | No |
+| A minimum of 60% of the slots of sites that are not shedding | 100.0 / 97 | 99.9 / 131 | 98.9 / 134 | | Replaced |
+| ... reserving for 0.4 times the burst's age | 100.0 / 114 | 99.8 / 131 | 99.0 / 133 | | No |
+| One fixed radius of 42 ms for all origins, as a bound | 100.0 / 88 | 100.0 / 130 | 99.2 / 132 | | No |
+| The mean of the radii that the sites advertise | 100.0 / 93 | 100.0 / 133 | 99.8 / 131 | | Yes |
+| ... around 60% of the slots, not two thirds | 100.0 / 98 | 100.0 / 133 | 99.7 / 138 | | No |
+
+- **Growing the radius from nothing was the wrong guess.** It is the natural reading of "follow the demand", but it spends the room that
+  every origin can reach first. Late in the burst, origins at the district's edge then had to go 58 ms. Starting at the final radius and
+  working inward is better for both the share and the p99. It costs the median: 2 x 36 ms instead of 2 x 25 ms early in a burst.
+- **One radius for all beats each origin's own.** A central origin that goes as far as its neighbors must leaves them its near room.
+- **Two thirds is a prior, not a result.** It is the part of a city that a burst is assumed to need. A burst that needs less gains less than it
+  could, and one that needs more widens the radius by the reserve.
+- **The first site beyond the radius counts too.** With six hosts, the radius fell just short of one, and the share was 98.5% against 100%. With it: 99.9%.
+  Over six such cities, a minimum of 50% of the origin's own slots placed 98.4% and one of 60% placed 99.2%, against the release's 99.3%.
+- **Borderline links.** A site within 1 ms of a task's limit often fails the sample that verifies its bid. 14 such requests waited 120 to 557 ms, which was
+  the release's longest wait too. Such a site now counts as a 70% risk.
+
+These were each switched off in the final rule, or in one close to it:
+
+| Without | Effect |
+|---|---|
+| Reports from all sites during a burst | `stadium` 116 ms instead of 93; 5.4 messages instead of 3.5 at 2.7 times the spare |
+| A longer validity for the report of a site that has long freed nothing | 8.3 messages instead of 3.6 at 2.7 times the spare. We had deleted this rule, and restored it |
+| The lower prior in the origin's own district | `herding`: 426 requests with a second round instead of 193 |
+| Weight by room squared, with plain room instead | `herding`: 270 instead of 193. Blind: 591 instead of 786, since squaring overfills large sites. Room squared over size is the first when sites differ in load, and the second when nothing is known |
+| A second bidder when the first has a risk over 3% | It was in the first trial. Without it `stadium` had 116 ms instead of 117, so it went |
+
+The three affinities, the fourth power of scarcity, the depletion estimate and the announcement pacer are gone. One rule remains of them: tasks that
+are already waiting share a bidder. On 360 real processes, `herding` had 2.3 to 2.8 messages a request with or without the pacer, since a saturated
+node's inputs accumulate by themselves. Its p99 was 615, 722 and 730 ms with three settings, which is within the noise of that host.
+
+## Result
+
+Means of generator seeds 101 and 102, release 0.2.0 against the final rule. These seeds were used for tuning.
+
+| Shape | Release | Now |
+|---|---|---|
+| `stadium`, `planetlab`, `herding` | 100.0 / 163, 120, 210 | 100.0 / 94, 82, 127 |
+| Far | 98.5 / 182 | 99.5 / 130 |
+| `overload` | 96.3 / 241 | 97.0 / 200 |
+| Small mixed machines | 99.3 / 129 | 99.3 / 96 |
+| All 37: geometric mean of the ratio of p99s, and mean change of share | | 0.77, +0.04 points |
+| The worst of them | | 1.02 (`small`), -0.4 points (`herding` with a third less spare) |
+
+## One round trip: rejected
+
+The design review of this release modelled standing holds with a provisional lease, so that an origin could answer after one round trip. We did not
+repeat its measurements. The design was safe in an exhaustive model and answered in 55 ms. But no task was served any sooner, the service gap
+tripled, and 20 to 40% of the spare slots were held at all times. Answering at the origin's decision, in 51 ms, also starts nothing sooner. An earlier
+answer for a task that starts no earlier is no gain, so a placement still takes two round trips, and `placed` still means started.
+[Announcing ahead of demand](negotiation-policy.md#announcing-ahead-of-demand) failed in a similar way.
