@@ -93,6 +93,24 @@ class SlowStopTest {
     }
 
     @Test
+    void shutdownOfTheWholeCityLosesNoByte() throws Exception {
+        submitTasks(1);
+
+        nodes.forEach(Process::destroy);
+        for (int node = 0; node < MACHINE_COUNT; node++) {
+            assertThat(nodes.get(node).waitFor(Duration.ofSeconds(40))).isTrue();
+        }
+        for (int node = 0; node < MACHINE_COUNT; node++) {
+            city.startNode(node);
+        }
+        waitUntil(
+                "site a answers",
+                () -> origin.getSite().handle((site, _) -> site != null).join());
+
+        assertThat(awaitMoves().getFirst().site()).isEqualTo("a");
+    }
+
+    @Test
     void burstOfOffloadsIsAnsweredInTimeAndLosesNoByte() throws Exception {
         submitTasks(300);
 

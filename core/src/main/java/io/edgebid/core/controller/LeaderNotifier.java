@@ -40,6 +40,7 @@ final class LeaderNotifier {
         LeaderNotice notice = LeaderNotice.newBuilder()
                 .setTerm(context.getLedger().getTerm())
                 .setReady(ready)
+                .setWorkerStopping(components.workers.isAnyStopping())
                 .build();
         LeaderNotice voterNotice = notice;
         if (summaryDue) {
@@ -49,7 +50,7 @@ final class LeaderNotifier {
                     notice.toBuilder().addAllPeers(components.peers.summarize()).build();
         }
         for (Integer node : nodes) {
-            if (summaryDue || !components.workers.isReporting(node)) {
+            if (summaryDue || notice.getWorkerStopping() || !components.workers.isReporting(node)) {
                 context.sendToNode(
                         node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
             }

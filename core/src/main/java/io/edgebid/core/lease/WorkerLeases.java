@@ -329,6 +329,11 @@ public final class WorkerLeases {
         return sessionsByMachine.get(machine).shuttingDown;
     }
 
+    /** Returns whether a worker is shutting down, and has not yet handed over its tasks. */
+    public boolean isAnyStopping() {
+        return sessionsByNode.values().stream().anyMatch(session -> session.shuttingDown && session.registered);
+    }
+
     /** Returns whether no process holds the lease of the machine's node. */
     public boolean isDead(int machine) {
         return context.getLedger().findWorker(sessionsByMachine.get(machine).node) == null;

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
     public static final long STEP_INTERVAL = Timing.fromMillis(100);
 
-    /** A killed process keeps its slots until it is gone. A start waits this long for that, rather than fail for lack of them. */
-    private static final long KILL_TIMEOUT = Timing.fromMillis(2000);
+    /** A killed process keeps its slots until it is gone. A start waits for that rather than fail for lack of them: 2 s, in steps, so that a pause does not count. */
+    private static final int KILL_TIMEOUT_STEP_COUNT = 20;
 
     private final long incarnation;
     private final TaskExecutor executor;
@@ -51,7 +51,7 @@ public final class Worker {
 
     private long heartbeatNanos = Timing.NEVER;
     private long commandNanos = Timing.NEVER;
-    private long killNanos = Timing.NEVER;
+    private int remainingKillStepCount;
     private long term;
     private long sequenceNumber;
     private long leaseExpiryCount;
@@ -113,6 +113,7 @@ public final class Worker {
 
     /** Does one unit of work for every task. Called every {@link #STEP_INTERVAL}. */
     public void step(long nowNanos) {
+        remainingKillStepCount = Math.max(0, remainingKillStepCount - 1);
         stopExpired(nowNanos);
         if (!running.isEmpty()) {
             running.values().forEach(execution -> execution.advance(nowNanos, getExpiryNanos(execution.siteLease)));
@@ -232,7 +233,7 @@ public final class Worker {
                 stopExecution(executionId, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
                 return;
             }
-            if (nowNanos - killNanos < KILL_TIMEOUT
+            if (remainingKillStepCount > 0
                     && running.values().stream()
                             .anyMatch(other ->
                                     other.isKilled() && other.assignment.getMachine() == assignment.getMachine())) {
@@ -357,7 +358,7 @@ public final class Worker {
                 execution.stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
                 execution.execution.kill();
                 leaseExpiryCount++;
-                killNanos = nowNanos;
+                remainingKillStepCount = KILL_TIMEOUT_STEP_COUNT;
                 listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
                 removeIfEnded(execution, nowNanos);
             }

@@ -139,6 +139,21 @@ class WorkerTest {
     }
 
     @Test
+    void startAfterAPauseStillWaitsForAKilledExecution() {
+        slowStops = true;
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        worker.step(fromMillis(3100));
+
+        worker.handleCommand(
+                createGrant(2, 3100)
+                        .addStarts(ASSIGNMENT.toBuilder().setExecutionId(2))
+                        .build(),
+                fromMillis(5500));
+
+        assertThat(executions).hasSize(1);
+    }
+
+    @Test
     void shutdownReleasesTheLeaseWithTheLastCheckpoint() {
         slowStops = true;
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);

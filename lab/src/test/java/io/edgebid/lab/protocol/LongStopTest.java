@@ -22,6 +22,7 @@ import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,20 @@ class LongStopTest extends AbstractLongStopTest {
 
         assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).containsExactly(Reason.SHUTDOWN, null);
         assertThat(city.getNode(ORIGIN, WORKER).isAlive()).isFalse();
+    }
+
+    @Test
+    void shutdownOfAWholeSiteKeepsItsQuorumUntilTheTaskHasStopped() {
+        startTaskBesideFreeMachine();
+
+        for (SimulatedNode node : city.listNodes(ORIGIN)) {
+            node.shutDown();
+            city.advanceMillis(20);
+        }
+        city.advanceMillis(STOP_MILLIS + 4000);
+
+        assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).containsExactly(Reason.SHUTDOWN);
+        assertThat(city.listNodes(ORIGIN)).noneMatch(SimulatedNode::isAlive);
     }
 
     @Test

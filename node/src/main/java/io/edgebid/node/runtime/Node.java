@@ -44,6 +44,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     /** How long a shutdown waits for a leader if the worker has no lease, and for open requests once it has released it. */
     private static final long SHUTDOWN_WAIT_TIMEOUT = Timing.fromMillis(2000);
 
+    /** When a whole site is stopped, its voters hear within this time that other workers still need their quorum. */
+    private static final long VOTER_EXIT_DELAY = Timing.fromMillis(300);
+
     private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
 
     /** Bounds the rate of elections, since a peer repeats its input as soon as it sees a new leader. */
@@ -72,6 +75,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private long noticeNanos = Timing.NEVER;
     private long failedTermCount;
     private long shutdownDeadlineNanos;
+    /** When a worker of the site was last known to be shutting down. */
+    private long workerStoppingNanos = Timing.NEVER;
 
     private boolean gatewayTickScheduled;
     private boolean joined;
@@ -121,6 +126,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void stop(Runnable onStopped) {
         stopping = true;
         log.transferLeadership(() -> {
+            workerStoppingNanos = loop.nanoTime();
             shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
             worker.shutDown(loop.nanoTime(), () -> {
                 leaseReleased = true;
@@ -133,7 +139,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void closeWhenIdle(Runnable onStopped) {
         // Tasks may take seconds to stop. Without a leader, the end of the lease ends them.
         boolean handingOver = !leaseReleased && loop.nanoTime() < worker.getLeaseExpiryNanos();
-        if ((leaseReleased && !gateway.hasOpenCalls()) || (!handingOver && loop.nanoTime() >= shutdownDeadlineNanos)) {
+        boolean idle = (leaseReleased && !gateway.hasOpenCalls())
+                || (!handingOver && loop.nanoTime() >= shutdownDeadlineNanos);
+        if (idle && (!log.isVoter() || loop.nanoTime() - workerStoppingNanos >= VOTER_EXIT_DELAY)) {
             stopped = true;
             stopLeading();
             log.stop(onStopped);
@@ -347,6 +355,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         boolean leaderChanged = notice.getTerm() != latestNotice.getTerm();
         noticeNanos = loop.nanoTime();
         latestNotice = notice;
+        if (notice.getWorkerStopping()) {
+            workerStoppingNanos = noticeNanos;
+        }
         leader = sender;
         if (leaderChanged) {
             worker.sendHeartbeat(loop.nanoTime());

@@ -1,6 +1,7 @@
 package io.edgebid.lab.simulation.random;
 
 import static io.edgebid.lab.simulation.MessageTrace.formatMessage;
+import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
@@ -190,7 +191,7 @@ final class ConvergenceCheck {
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
         return switch (view.getState()) {
             case TASK_STATE_COMPLETED ->
-                !cancelled
+                (!cancelled || wasRerunWhenCancelled(task))
                         && task.executions().stream().anyMatch(execution -> execution.stopReason() == Reason.COMPLETED);
             case TASK_STATE_CANCELLED ->
                 !completed
@@ -200,6 +201,18 @@ final class ConvergenceCheck {
             case TASK_STATE_CANCELLING -> false;
             case TASK_STATE_RUNNING, TASK_STATE_PENDING, UNRECOGNIZED -> !cancelled && !completed;
         };
+    }
+
+    /** A task that has completed shows as cancelling, also to a cancel, while a needless rerun of it is stopping. */
+    private static boolean wasRerunWhenCancelled(TaskTimeline task) {
+        return task.requests().stream()
+                .filter(line -> line.event() instanceof Cancel && line.answer().isDefinite())
+                .allMatch(cancel -> cancel.answer().outcome() != RequestOutcome.CANCELLED
+                        && task.executions().stream()
+                                .limit(Math.max(0, task.executions().size() - 1))
+                                .anyMatch(earlier -> earlier.stopReason() == Reason.COMPLETED
+                                        && earlier.stopUs()
+                                                < requireNonNull(cancel.answer().answeredUs())));
     }
 
     private static boolean hasOutcome(TaskTimeline task, RequestOutcome outcome) {
