@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,12 +165,8 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     }
 
     private void executeUnlessClosed(Runnable action) {
-        try {
-            if (!watchdog.isClosed()) {
-                loop.execute(action);
-            }
-        } catch (RejectedExecutionException _) {
-            // A node that stops closes its loop first.
+        if (!watchdog.isClosed()) {
+            loop.execute(action);
         }
     }
 

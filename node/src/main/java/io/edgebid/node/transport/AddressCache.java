@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,11 +103,7 @@ final class AddressCache {
         if (resolvingHosts.add(host)) {
             LOOKUP_THREADS.execute(() -> {
                 InetAddress address = resolveOrNull(host);
-                try {
-                    loop.execute(() -> finishLookup(host, address));
-                } catch (RejectedExecutionException _) {
-                    // The loop shut down meanwhile, so the address is not needed.
-                }
+                loop.execute(() -> finishLookup(host, address));
             });
         }
     }

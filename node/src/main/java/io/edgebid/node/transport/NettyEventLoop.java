@@ -23,6 +23,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -79,7 +80,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        executor.execute(() -> runTask(task));
+        try {
+            executor.execute(() -> runTask(task));
+        } catch (RejectedExecutionException _) {
+            // The loop has closed, and would not run a task that another thread had queued a moment earlier either.
+        }
     }
 
     @Override

@@ -41,6 +41,15 @@ class NettyEventLoopTest {
     }
 
     @Test
+    void dropsATaskThatAnotherThreadSendsAfterClosing() {
+        loop.close();
+
+        loop.execute(() -> fatalErrors.add(new IllegalStateException("the task ran")));
+
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
     void runsTasksWhileBackgroundWorkBlocks() throws Exception {
         CompletableFuture<Thread> loopThread = new CompletableFuture<>();
         BlockingQueue<Boolean> finishedOnLoop = new LinkedBlockingQueue<>();
