@@ -12,8 +12,6 @@ public final class SchedulingDelay {
     /** The usual lateness of a timer on a host with idle cores. */
     private static final long IDLE_DELAY = Timing.fromMillis(1.5);
 
-    private static final double MAX_PACING_FACTOR = 5;
-
     /** One late timer cannot raise the average above this. */
     private static final long SATURATED_DELAY = Timing.fromMillis(4);
 
@@ -21,11 +19,6 @@ public final class SchedulingDelay {
 
     private double averageNanos;
     private long sampleNanos = Timing.NEVER;
-
-    /** Returns the factor, at least 1, by which to lengthen pacing intervals: larger batches cost less per request. */
-    public double getPacingFactor() {
-        return Math.clamp(averageNanos / IDLE_DELAY, 1, MAX_PACING_FACTOR);
-    }
 
     /** Returns the factor, at least 1, by which to lengthen timeouts: the site's other nodes are probably as busy. */
     public double getTimeoutFactor() {

@@ -10,10 +10,10 @@ class SchedulingDelayTest {
     private long nowNanos;
 
     @Test
-    void lengthensPacingOnlyWhileTimersRunLate() {
-        assertThat(runTimers(100, 20, 0)).isEqualTo(1);
-        assertThat(runTimers(100, 20, 10)).isEqualTo(5);
-        assertThat(runTimers(100, 20, 0)).isEqualTo(1);
+    void isBusyOnlyWhileTimersRunLate() {
+        assertThat(runTimers(100, 20, 0)).isFalse();
+        assertThat(runTimers(100, 20, 10)).isTrue();
+        assertThat(runTimers(100, 20, 0)).isFalse();
     }
 
     @Test
@@ -30,18 +30,18 @@ class SchedulingDelayTest {
         for (int index = 0; index < 100; index++) {
             nowNanos += Timing.fromMillis(20);
             assertThat(timers.pollDue(nowNanos)).isNull();
-            assertThat(runTimers(1, -500, 500)).isEqualTo(1);
+            assertThat(runTimers(1, -500, 500)).isFalse();
         }
     }
 
-    /** Returns the pacing factor afterwards. */
-    private double runTimers(int timerCount, int delayMs, int latenessMs) {
+    /** Returns whether the processor counts as busy afterwards. */
+    private boolean runTimers(int timerCount, int delayMs, int latenessMs) {
         for (int index = 0; index < timerCount; index++) {
             timers.add(nowNanos + Timing.fromMillis(delayMs), () -> {});
             nowNanos += Timing.fromMillis(delayMs + latenessMs);
             assertThat(timers.pollDue(nowNanos)).isNotNull();
             assertThat(timers.pollDue(nowNanos)).isNull();
         }
-        return timers.getDelay().getPacingFactor();
+        return timers.getDelay().isBusy();
     }
 }

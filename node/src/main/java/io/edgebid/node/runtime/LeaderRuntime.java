@@ -3,7 +3,6 @@ package io.edgebid.node.runtime;
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
-import io.edgebid.core.leader.Pacer;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
@@ -23,13 +22,6 @@ import java.util.function.Consumer;
 final class LeaderRuntime {
     /** While this many outputs are committing, further decisions accumulate into the next one: group commit. */
     private static final int MAX_COMMITTING_COUNT = 2;
-
-    private static final long COMMIT_INTERVAL = Timing.fromMillis(12);
-
-    /** Slow commits show within one commit that processors or the disk are short, so they are spaced further apart. */
-    private static final double LATENCIES_PER_COMMIT = 2;
-
-    private static final int MAX_LATENCY_INTERVAL_COUNT = 3;
 
     /** Records that no message waits for, such as a task's readiness, share the next commit if one comes this soon. */
     private static final long MAX_DEFERRAL = Timing.fromMillis(120);
@@ -53,10 +45,9 @@ final class LeaderRuntime {
     private final Consumer<RuntimeException> onFailure;
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
-    private final Pacer pacer = new Pacer(COMMIT_INTERVAL);
+    private final CommitPacer pacer = new CommitPacer();
     private long deferralEndNanos = Long.MAX_VALUE;
     private int inFlightCount;
-    private long commitLatencyNanos;
     private long wakeNanos = Long.MAX_VALUE;
     private boolean flushRequested;
     private boolean closed;
@@ -156,7 +147,7 @@ final class LeaderRuntime {
         PendingOutput pending = new PendingOutput(output);
         long startNanos = loop.nanoTime();
         Runnable onComplete = () -> {
-            commitLatencyNanos += (loop.nanoTime() - startNanos - commitLatencyNanos) / 2;
+            pacer.recordLatency(loop.nanoTime() - startNanos);
             pending.incompleteCount--;
             inFlightCount--;
             requestFlush();
@@ -166,9 +157,7 @@ final class LeaderRuntime {
             waitingLogCalls.add(() -> log.append(replica.encodeBatch(entry), onComplete));
         }
         if (!output.getEntries().isEmpty()) {
-            double intervalCount =
-                    Math.min(LATENCIES_PER_COMMIT * commitLatencyNanos / COMMIT_INTERVAL, MAX_LATENCY_INTERVAL_COUNT);
-            pacer.recordAction(startNanos, intervalCount);
+            pacer.recordCommit(startNanos);
         } else if (output.isLeadershipRequired()) {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.confirmLeadership(onComplete));

@@ -1,0 +1,36 @@
+package io.edgebid.node.runtime;
+
+import io.edgebid.core.model.Timing;
+
+/**
+ * A token bucket on commits, whose cost hardly depends on their size. Slow commits show that processors or the disk are
+ * short, so they are spaced apart and decisions accumulate. Fast ones never wait (journal/leader-cpu.md).
+ */
+final class CommitPacer {
+    private static final int LATENCIES_PER_INTERVAL = 2;
+
+    /** A shorter interval would save little, and would delay a leader that has processor time to spare. */
+    private static final long MIN_INTERVAL = Timing.fromMillis(12);
+
+    /** Also the credit that a quiet leader has. */
+    private static final long MAX_INTERVAL = Timing.fromMillis(36);
+
+    private long latencyNanos;
+    private long nextNanos = Timing.NEVER;
+
+    /** Returns the earliest time for the next commit. */
+    long getNextNanos() {
+        return nextNanos;
+    }
+
+    void recordLatency(long sampleNanos) {
+        latencyNanos += (sampleNanos - latencyNanos) / 2;
+    }
+
+    void recordCommit(long nowNanos) {
+        long intervalNanos = Math.min(LATENCIES_PER_INTERVAL * latencyNanos, MAX_INTERVAL);
+        if (intervalNanos >= MIN_INTERVAL) {
+            nextNanos = Math.max(nextNanos, nowNanos - MAX_INTERVAL) + intervalNanos;
+        }
+    }
+}
