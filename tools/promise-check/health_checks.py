@@ -5,8 +5,8 @@ import collections
 from event_checks import get_cause, parse_time_us
 from records import group_by
 
-# Two tries at a machine, and two more once the penalty is over.
-MAX_FAILURE_COUNT = 4
+# During one penalty: two tries at a machine, and one after a recall.
+MAX_FAILURE_COUNT = 3
 # Tasks that may fail repeatedly on a machine that is never quarantined.
 MAX_VICTIM_COUNT = 5
 # A minute on the fastest clock.
@@ -40,10 +40,12 @@ def check_failures(checker, task_id, failures):
     events = checker.events[task_id]
     had_no_alternative = any(event["type"] == "refused" and get_cause(event) == "failure" for event in events)
     for machine, local_failures in failures.items():
-        checker.require(len(local_failures) <= MAX_FAILURE_COUNT or had_no_alternative, "health.not_moved", task_id, local_failures)
+        times_us = [*map(parse_time_us, local_failures)]
+        has_moved = all(last - first >= PENALTY_US for first, last in zip(times_us, times_us[MAX_FAILURE_COUNT:]))
+        checker.require(has_moved or had_no_alternative, "health.not_moved", task_id, local_failures)
         # A task that has failed on more machines keeps no penalty, and a recall has no other site to choose.
         if len(local_failures) > 1 and len(failures) <= 2:
             later_moves = [event for event in events if event["type"] == "placed" and get_machine(event) == machine
                            and get_cause(event) != "recall"
-                           and 0 < parse_time_us(event) - parse_time_us(local_failures[1]) < PENALTY_US]
+                           and 0 < parse_time_us(event) - times_us[1] < PENALTY_US]
             checker.require(not later_moves, "health.sent_back", later_moves, local_failures)

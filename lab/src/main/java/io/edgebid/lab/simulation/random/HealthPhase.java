@@ -83,7 +83,7 @@ final class HealthPhase {
                     city.listNodes().forEach(node -> node.getProcessModel().setFaults((_, _) -> Fault.NONE));
                     return reader.waitUntilEmpty(() -> ConvergenceCheck.findFailures(city, history), TIMEOUT_NANOS);
                 },
-                () -> reader.waitUntilEmpty(this::listQuarantines, MAX_QUARANTINE_NANOS),
+                () -> reader.waitUntilEmpty(reader::listQuarantines, MAX_QUARANTINE_NANOS),
                 () -> reader.listSafetyViolations(history)));
     }
 
@@ -138,22 +138,13 @@ final class HealthPhase {
                 MachineView machine = machines.get(index);
                 coverage.recordIf(machine.getQuarantined(), Coverage.Situation.MACHINE_QUARANTINE);
                 coverage.recordIf(machine.getQuarantinedSlotsCount() > 0, Coverage.Situation.SLOT_QUARANTINE);
-                if (isQuarantined(machine) && defects.isSound(site, index)) {
+                if (SiteReader.isQuarantined(machine) && defects.isSound(site, index)) {
                     failures.add("wrong_quarantine: machine %d of site %s is {%s} under %s"
                             .formatted(index, site, formatMessage(machine), defects));
                 }
             }
         }
         return failures;
-    }
-
-    private List<String> listQuarantines() {
-        return reader.listSiteIds().stream()
-                .flatMap(site -> reader.listMachines(site).stream()
-                        .filter(HealthPhase::isQuarantined)
-                        .map(machine -> "lasting_quarantine: a repaired machine of site %s is {%s}"
-                                .formatted(site, formatMessage(machine))))
-                .toList();
     }
 
     private SubmitTask.Builder createSubmission(int slotCount) {
@@ -176,9 +167,5 @@ final class HealthPhase {
                         .setSubmit(submission)
                         .build(),
                 _ -> {});
-    }
-
-    private static boolean isQuarantined(MachineView machine) {
-        return machine.getQuarantined() || machine.getQuarantinedSlotsCount() > 0;
     }
 }

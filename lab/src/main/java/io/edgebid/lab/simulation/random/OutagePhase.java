@@ -33,6 +33,9 @@ final class OutagePhase {
     /** A task that was submitted during an outage can start a quarantine, and one that had just returned doubles its penalty. */
     private static final long PENALTY_TIMEOUT_NANOS = Timing.fromMillis(250_000);
 
+    /** By then a task that works again has reported its failures. */
+    private static final long REPORT_DELAY_NANOS = Timing.fromMillis(10_000);
+
     /** Another task may take the slot that a listing showed as free. */
     private static final Set<DeclineReason> SHORTAGES = Set.of(
             DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS,
@@ -58,7 +61,8 @@ final class OutagePhase {
             faults.start(Timing.fromMillis(5000));
         }
         long faultEndNanos = city.getEvents().getNowNanos() + Timing.fromMillis(15_000);
-        for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
+        int outageCount = random.nextInt(1, 4);
+        for (int index = 0; index < outageCount; index++) {
             city.getEvents().advanceTime(Timing.fromMillis(random.nextInt(15_000)));
             runOutage();
         }
@@ -68,6 +72,10 @@ final class OutagePhase {
         return SiteReader.findFirstFailures(List.of(
                 () -> reader.waitUntilEmpty(this::listFailingTasks, RECOVERY_TIMEOUT_NANOS),
                 this::recallTasks,
+                () -> {
+                    city.getEvents().advanceTime(REPORT_DELAY_NANOS);
+                    return outageCount == 1 ? reader.listQuarantines() : List.of();
+                },
                 this::fillFreeSlots,
                 () -> {
                     history.add(drainSite(drawElement(random, reader.listSiteIds())));

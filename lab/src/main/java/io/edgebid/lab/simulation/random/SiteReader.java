@@ -12,6 +12,7 @@ import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.simulation.MessageTrace;
 import io.edgebid.lab.simulation.SimulatedCity;
 import java.util.List;
 import java.util.function.Supplier;
@@ -48,6 +49,20 @@ record SiteReader(SimulatedCity city) {
         return Checker.findViolations(city.createRecord(history)).stream()
                 .filter(violation -> violation.rule().isSafety())
                 .map(Violation::toString)
+                .toList();
+    }
+
+    static boolean isQuarantined(MachineView machine) {
+        return machine.getQuarantined() || machine.getQuarantinedSlotsCount() > 0;
+    }
+
+    /** Describes each as a failure. */
+    List<String> listQuarantines() {
+        return listSiteIds().stream()
+                .flatMap(site -> listMachines(site).stream()
+                        .filter(SiteReader::isQuarantined)
+                        .map(machine -> "wrong_quarantine: a sound machine of site %s is {%s}"
+                                .formatted(site, MessageTrace.formatMessage(machine))))
                 .toList();
     }
 
