@@ -21,53 +21,39 @@ public final class FailureHistories {
     static final int MAX_LOCATION_COUNT = 16;
     private static final int MAX_SLOT_COUNT = 8;
 
-    /** Where an execution ran. */
-    public record Position(String site, int machine, List<Integer> slots) {}
+    private FailureHistories() {}
 
     /**
-     * A failed execution.
+     * Adds the failure of the execution at {@code position}, apart from its fencing token and cause.
      *
      * @param elapsedMs the task's running time
      * @param maxRunMs an upper bound on this execution's share of it
      * @param failedMove an automatic return or shed started it, and it never worked
      */
-    public record Failure(
-            Position position,
-            long executionId,
-            long fencingToken,
-            long elapsedMs,
-            long maxRunMs,
-            boolean failedMove,
-            String cause) {}
-
-    private FailureHistories() {}
-
-    public static FailureHistory recordFailure(FailureHistory history, Failure failure) {
-        long sinceFailureMs = failure.elapsedMs() - history.getElapsedMs();
-        long runMs = Math.min(sinceFailureMs, failure.maxRunMs());
+    public static FailureHistory.Builder recordFailure(
+            FailureHistory history, FailureLocation position, long elapsedMs, long maxRunMs, boolean failedMove) {
+        long sinceFailureMs = elapsedMs - history.getElapsedMs();
+        long runMs = Math.min(sinceFailureMs, maxRunMs);
         // An execution that was stable says nothing about its machine. That covers most outages of a camera.
         boolean stable = runMs >= Uptime.STABLE_DURATION_MS;
         FailureHistory.Builder next = history.getFailureCount() > 0 && sinceFailureMs < Uptime.STABLE_DURATION_MS
                 ? history.toBuilder()
                 : FailureHistory.newBuilder().setEvaluated(stable);
         // A task that was failing already says nothing about the move.
-        if (failure.failedMove() && history.getLocationsCount() == 0) {
+        if (failedMove && history.getLocationsCount() == 0) {
             next.setFailedMoveCount(Math.min(history.getFailedMoveCount() + 1, MAX_DOUBLING_COUNT));
         }
-        addLocation(next, failure);
-        return next.setFencingToken(failure.fencingToken())
-                .setFailureCount(next.getFailureCount() + 1)
-                .setLastFailure(failure.cause())
-                .setSite(failure.position().site())
-                .setMachine(failure.position().machine())
-                .setElapsedMs(failure.elapsedMs())
-                .setLongestRunMs(Math.max(next.getLongestRunMs(), stable ? 0 : runMs))
-                .build();
+        addLocation(next, position);
+        return next.setFailureCount(next.getFailureCount() + 1)
+                .setSite(position.getSite())
+                .setMachine(position.getMachine())
+                .setElapsedMs(elapsedMs)
+                .setLongestRunMs(Math.max(next.getLongestRunMs(), stable ? 0 : runMs));
     }
 
     /** Returns the history of a task whose execution at {@code position} has had {@code uptime}. */
     public static FailureHistory recordProgress(
-            FailureHistory history, Position position, Uptime uptime, long elapsedMs) {
+            FailureHistory history, FailureLocation position, Uptime uptime, long elapsedMs) {
         long runMs = elapsedMs - history.getElapsedMs();
         boolean stable = runMs >= Uptime.STABLE_DURATION_MS;
         FailureHistory.Builder next = history.toBuilder();
@@ -86,7 +72,7 @@ public final class FailureHistories {
     }
 
     /** Returns the location that the failures point to if the task works at {@code position}, or null if there is none. */
-    public static @Nullable FailureLocation findSuspect(FailureHistory history, Position position) {
+    public static @Nullable FailureLocation findSuspect(FailureHistory history, FailureLocation position) {
         // At each later one the task arrived failing, as it does during an outage of its camera.
         return history.getLocationsCount() == 0 || isOwnFault(history, position) ? null : history.getLocations(0);
     }
@@ -116,31 +102,27 @@ public final class FailureHistories {
     }
 
     /** Returns whether no location mattered, given that the task works at {@code position}. */
-    private static boolean isOwnFault(FailureHistory history, Position position) {
-        FailureLocation location = findLocation(history, position.site(), position.machine());
+    private static boolean isOwnFault(FailureHistory history, FailureLocation position) {
+        FailureLocation location = findLocation(history, position.getSite(), position.getMachine());
         return history.getWidespread()
                 || (location != null
                         && (location.getSlotsCount() == 0
-                                || location.getSlotsList().containsAll(position.slots())));
+                                || location.getSlotsList().containsAll(position.getSlotsList())));
     }
 
-    private static void addLocation(FailureHistory.Builder history, Failure failure) {
-        Position position = failure.position();
-        FailureLocation earlier = findLocation(history, position.site(), position.machine());
+    private static void addLocation(FailureHistory.Builder history, FailureLocation position) {
+        FailureLocation earlier = findLocation(history, position.getSite(), position.getMachine());
         FailureLocation.Builder location = earlier != null
                 ? history.getLocationsBuilder(history.getLocationsList().indexOf(earlier))
-                : history.addLocationsBuilder()
-                        .setSite(position.site())
-                        .setMachine(position.machine())
-                        .setExecutionId(failure.executionId());
-        List<Integer> slots = Stream.concat(location.getSlotsList().stream(), position.slots().stream())
+                : history.addLocationsBuilder().mergeFrom(position);
+        List<Integer> slots = Stream.concat(location.getSlotsList().stream(), position.getSlotsList().stream())
                 .distinct()
                 .sorted()
                 .toList();
         location.setWholeMachine(location.getWholeMachine()
-                        || position.slots().isEmpty()
+                        || position.getSlotsList().isEmpty()
                         || slots.size() > MAX_SLOT_COUNT
-                        || (earlier != null && Collections.disjoint(earlier.getSlotsList(), position.slots())))
+                        || (earlier != null && Collections.disjoint(earlier.getSlotsList(), position.getSlotsList())))
                 .clearSlots()
                 .addAllSlots(slots.size() > MAX_SLOT_COUNT ? List.of() : slots)
                 .setFailureCount(location.getFailureCount() + 1);

@@ -144,12 +144,9 @@ public final class Quarantines {
         List<Integer> after = listQuarantined(health.build());
         if (!before.equals(after)) {
             context.write(LedgerRecord.newBuilder().setPutMachineHealth(health));
-            appendEvent(
-                    EventKind.EVENT_KIND_QUARANTINE_ENDED,
-                    machine,
-                    health.getQuarantined() ? List.of() : before,
-                    after,
-                    endReason);
+            if (!health.getQuarantined()) {
+                appendEvent(EventKind.EVENT_KIND_QUARANTINE_ENDED, machine, before, after, endReason);
+            }
             appendEvent(EventKind.EVENT_KIND_QUARANTINED, machine, after, before, health.getReason());
         }
     }

@@ -34,15 +34,10 @@ record ExecutionProgress(
         return readyElapsedMs != null;
     }
 
-    boolean isReady() {
-        return isReady(status);
-    }
-
     Uptime getUptime() {
-        Uptime.Kind kind =
-                isReady() ? Uptime.Kind.READY : hasBeenReady() ? Uptime.Kind.NO_LONGER_READY : Uptime.Kind.NEVER_READY;
         return new Uptime(
-                status.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED ? Uptime.Kind.COMPLETED : kind,
+                isReady(status),
+                status.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED,
                 status.getCheckpoint().getElapsedMs() - (readyElapsedMs == null ? firstElapsedMs : readyElapsedMs));
     }
 

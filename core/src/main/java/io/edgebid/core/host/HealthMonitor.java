@@ -11,7 +11,6 @@ import io.edgebid.core.proto.FailureLocation;
 import io.edgebid.core.proto.HealthMessage;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
-import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,16 +26,13 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                 && progress.getUptime().provesHealth(reservation.getFailures().getLongestRunMs());
         boolean automatic = reservation.getCause() == MoveCause.MOVE_CAUSE_RETURN
                 || reservation.getCause() == MoveCause.MOVE_CAUSE_WATERMARK;
+        boolean failedMove = automatic && reservation.getStartCount() == 1 && !worked;
+        FailureLocation position = getPosition(reservation, status);
         FailureHistory history = FailureHistories.recordFailure(
-                reservation.getFailures(),
-                new FailureHistories.Failure(
-                        getPosition(reservation, status),
-                        status.getExecutionId(),
-                        FencingToken.of(reservation.getEpoch(), reservation.getStartCount()),
-                        elapsedMs,
-                        elapsedMs - firstElapsedMs,
-                        automatic && reservation.getStartCount() == 1 && !worked,
-                        status.getFailure()));
+                        reservation.getFailures(), position, elapsedMs, elapsedMs - firstElapsedMs, failedMove)
+                .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
+                .setLastFailure(status.getFailure())
+                .build();
         if (history.getFailureCount() == 1 && !history.getEvaluated()) {
             quarantines.recordFailure(reservation.getMachine(), status.getExecutionId(), status.getSlotsList());
         }
@@ -52,7 +48,7 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
         if (history.getFailureCount() == 0 && history.getLocationsCount() == 0) {
             return history;
         }
-        FailureHistories.Position position = getPosition(reservation, status);
+        FailureLocation position = getPosition(reservation, status);
         FailureHistory next = FailureHistories.recordProgress(
                 history, position, uptime, status.getCheckpoint().getElapsedMs());
         FailureLocation suspect = FailureHistories.findSuspect(history, position);
@@ -117,7 +113,12 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
         }
     }
 
-    private FailureHistories.Position getPosition(ReservationOrBuilder reservation, ExecutionStatus status) {
-        return new FailureHistories.Position(context.getSiteId(), reservation.getMachine(), status.getSlotsList());
+    private FailureLocation getPosition(Reservation reservation, ExecutionStatus status) {
+        return FailureLocation.newBuilder()
+                .setSite(context.getSiteId())
+                .setMachine(reservation.getMachine())
+                .addAllSlots(status.getSlotsList())
+                .setExecutionId(status.getExecutionId())
+                .build();
     }
 }

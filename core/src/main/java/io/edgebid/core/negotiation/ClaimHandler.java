@@ -12,12 +12,11 @@ import io.edgebid.core.proto.Claims;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +26,6 @@ import java.util.stream.Stream;
 public final class ClaimHandler {
     /** A claim does not hold back its own priority, so a machine that such tasks use may refill for ever. */
     private static final long EQUAL_PRIORITY_PENALTY = Timing.fromMillis(30_000);
-
-    private record Candidate(int machine, long blockedNanos, long holdId) {}
 
     /** The tasks that must end before a pending one fits. */
     private record Blockers(long oldestHoldId, int maxPriority, Resources sum) {}
@@ -75,7 +72,8 @@ public final class ClaimHandler {
         Resources uplinkDeficit = new Resources(0, 0, spec.getUplinkMbps()).getShortfall(capacity.getFree());
         Blockers uplinkBlockers = findBlockers(reservations.streamHosted(_ -> true), uplinkDeficit);
         Resources machineDemand = demand.withoutUplink();
-        List<Candidate> candidates = new ArrayList<>();
+        // By the age of the oldest blocker, which breaks ties.
+        Map<Long, ClaimQuote> quotes = new TreeMap<>(Comparator.reverseOrder());
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if ((terms.hasMachine() && machine != terms.getMachine())
                     || !machineDemand.fitsIn(
@@ -92,17 +90,12 @@ public final class ClaimHandler {
                             + (blockers.maxPriority() >= spec.getPriority() ? EQUAL_PRIORITY_PENALTY : 0);
             if (claims.canClaim(origin, spec, machine)
                     && policy.fitsQuotas(origin, spec, blockers.sum().plus(uplinkBlockers.sum()))) {
-                candidates.add(new Candidate(machine, blockedNanos, holdId));
+                ClaimQuote.Builder quote =
+                        ClaimQuote.newBuilder().setTaskId(spec.getId()).setMachine(machine);
+                quotes.putIfAbsent(holdId, quote.setBlockedNanos(blockedNanos).build());
             }
         }
-        return candidates.stream()
-                .min(Comparator.comparingLong(Candidate::blockedNanos)
-                        .thenComparingLong(candidate -> -candidate.holdId()))
-                .map(best -> ClaimQuote.newBuilder()
-                        .setTaskId(spec.getId())
-                        .setMachine(best.machine())
-                        .setBlockedNanos(best.blockedNanos())
-                        .build());
+        return quotes.values().stream().min(Comparator.comparingLong(ClaimQuote::getBlockedNanos));
     }
 
     /** Takes the newest tasks that together free {@code deficit}. */

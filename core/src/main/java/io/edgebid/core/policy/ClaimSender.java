@@ -42,7 +42,7 @@ public final class ClaimSender {
     /** The tasks of a machine that has been blocked for longer may never end, so it is not nominated. */
     private static final long MAX_BLOCKED_TIME = Timing.fromMillis(60_000);
 
-    private record Nomination(String site, ClaimQuote quote) {}
+    private record Nomination(String site, int machine) {}
 
     private static final class PendingTask {
         boolean canLeave;
@@ -111,23 +111,19 @@ public final class ClaimSender {
     }
 
     private void addClaim(Demand demand, List<Peer> nearestFirst, Map<String, Claims.Builder> claimsBySite) {
-        PendingTask task = requireNonNull(pendingTasks.get(demand.spec().getId()));
+        String taskId = demand.spec().getId();
+        PendingTask task = requireNonNull(pendingTasks.get(taskId));
         List<String> sites = listSites(demand, task.canLeave ? nearestFirst : List.of());
-        Nomination nomination = nominate(
-                task,
-                sites.stream()
-                        .flatMap(site -> quotesBySite.getOrDefault(site, List.of()).stream()
-                                .filter(quote ->
-                                        quote.getTaskId().equals(demand.spec().getId()))
-                                .map(quote -> new Nomination(site, quote)))
-                        .toList());
-        task.nomination = nomination;
+        Map<Nomination, Long> blockedNanos = new LinkedHashMap<>();
+        sites.forEach(site -> quotesBySite.getOrDefault(site, List.of()).stream()
+                .filter(quote -> quote.getTaskId().equals(taskId))
+                .forEach(quote -> blockedNanos.put(new Nomination(site, quote.getMachine()), quote.getBlockedNanos())));
+        nominate(task, blockedNanos);
         for (String site : sites) {
             Claims.Builder claims = claimsBySite.computeIfAbsent(site, _ -> Claims.newBuilder());
             claims.addQueries(demand.createAnnouncement());
-            if (nomination != null && nomination.site().equals(site)) {
-                claims.addAnnouncements(demand.createAnnouncement()
-                        .setMachine(nomination.quote().getMachine()));
+            if (task.nomination != null && task.nomination.site().equals(site)) {
+                claims.addAnnouncements(demand.createAnnouncement().setMachine(task.nomination.machine()));
             } else if (!context.isLocal(site) && !peers.getPeer(site).hasFormat(3)) {
                 // Such a site gives no quotes, and chooses the machines itself.
                 claims.addAnnouncements(demand.createAnnouncement());
@@ -135,29 +131,20 @@ public final class ClaimSender {
         }
     }
 
-    private static @Nullable Nomination nominate(PendingTask task, List<Nomination> candidates) {
-        Nomination previous = task.nomination;
-        Nomination current = candidates.stream()
-                .filter(candidate -> previous != null
-                        && candidate.site().equals(previous.site())
-                        && candidate.quote().getMachine() == previous.quote().getMachine())
-                .findFirst()
-                .orElse(null);
-        Nomination best = candidates.stream()
-                .min(Comparator.comparingLong(candidate -> candidate.quote().getBlockedNanos()))
-                .orElse(null);
-        long bestNanos = best == null ? 0 : best.quote().getBlockedNanos();
-        Nomination next = bestNanos <= MAX_BLOCKED_TIME ? best : null;
-        if (current == null) {
-            return next;
+    private static void nominate(PendingTask task, Map<Nomination, Long> blockedNanos) {
+        var best = blockedNanos.entrySet().stream()
+                .filter(entry -> entry.getValue() <= MAX_BLOCKED_TIME)
+                .min(Map.Entry.comparingByValue());
+        Long currentNanos = blockedNanos.get(task.nomination);
+        if (currentNanos != null) {
+            // Machines that have been blocked for about as long would only take turns.
+            long limitNanos = Math.min(2 * best.map(Map.Entry::getValue).orElse(MAX_BLOCKED_TIME), MAX_BLOCKED_TIME);
+            if (currentNanos <= Math.max(task.timeoutNanos, limitNanos)) {
+                return;
+            }
+            task.timeoutNanos = 2 * (best.isEmpty() ? currentNanos : task.timeoutNanos);
         }
-        long currentNanos = current.quote().getBlockedNanos();
-        // Machines that have been blocked for about as long would only take turns.
-        if (currentNanos <= Math.max(task.timeoutNanos, Math.min(2 * bestNanos, MAX_BLOCKED_TIME))) {
-            return current;
-        }
-        task.timeoutNanos = 2 * (next == null ? currentNanos : task.timeoutNanos);
-        return next;
+        task.nomination = best.map(Map.Entry::getKey).orElse(null);
     }
 
     private List<String> listSites(Demand demand, List<Peer> nearestFirst) {

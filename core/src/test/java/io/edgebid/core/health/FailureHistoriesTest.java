@@ -2,8 +2,6 @@ package io.edgebid.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.health.FailureHistories.Failure;
-import io.edgebid.core.health.FailureHistories.Position;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
 import java.util.List;
@@ -13,6 +11,7 @@ class FailureHistoriesTest {
     private static final String SITE = "a";
 
     private FailureHistory history = FailureHistory.getDefaultInstance();
+    private long executionCount;
 
     @Test
     void taskRestartsOnOtherSlotsThenOnAnotherMachineThenAtAnotherSite() {
@@ -104,44 +103,41 @@ class FailureHistoriesTest {
     }
 
     @Test
-    void proofOutlastsTheFailuresAndNeedsAMinuteWithoutReadiness() {
-        assertThat(new Uptime(Uptime.Kind.READY, 5000).provesHealth(100)).isTrue();
-        assertThat(new Uptime(Uptime.Kind.READY, 4000).provesHealth(100)).isFalse();
-        assertThat(new Uptime(Uptime.Kind.READY, 20_000).provesHealth(10_000)).isFalse();
-        assertThat(new Uptime(Uptime.Kind.READY, 60_000).provesHealth(50_000)).isTrue();
-        assertThat(new Uptime(Uptime.Kind.NEVER_READY, 59_000).provesHealth(100))
-                .isFalse();
-        assertThat(new Uptime(Uptime.Kind.NEVER_READY, 60_000).provesHealth(100))
-                .isTrue();
-        assertThat(new Uptime(Uptime.Kind.NO_LONGER_READY, 60_000).provesHealth(100))
-                .isFalse();
-        assertThat(new Uptime(Uptime.Kind.COMPLETED, 50).provesHealth(100)).isFalse();
+    void proofOutlastsTheFailuresAndNeedsReadiness() {
+        assertThat(createReadyUptime(5000).provesHealth(100)).isTrue();
+        assertThat(createReadyUptime(4000).provesHealth(100)).isFalse();
+        assertThat(createReadyUptime(20_000).provesHealth(10_000)).isFalse();
+        assertThat(createReadyUptime(60_000).provesHealth(50_000)).isTrue();
+        assertThat(new Uptime(false, false, 60_000).provesHealth(100)).isFalse();
+        assertThat(new Uptime(false, true, 50).provesHealth(100)).isFalse();
+        assertThat(new Uptime(false, true, 300).provesHealth(100)).isTrue();
     }
 
-    private FailureHistory runFor(long durationMs, Position position) {
+    private static Uptime createReadyUptime(long durationMs) {
+        return new Uptime(true, false, durationMs);
+    }
+
+    private FailureHistory runFor(long durationMs, FailureLocation position) {
         return FailureHistories.recordProgress(
-                history, position, new Uptime(Uptime.Kind.READY, durationMs), history.getElapsedMs() + durationMs);
+                history, position, createReadyUptime(durationMs), history.getElapsedMs() + durationMs);
     }
 
     private void recordFailure(int machine, Integer... slots) {
         recordFailure(createPosition(machine, slots), 100, false);
     }
 
-    private void recordFailure(Position position, long runMs, boolean failedMove) {
-        long sequenceNumber = history.getFencingToken() + 1;
-        history = FailureHistories.recordFailure(
-                history,
-                new Failure(
-                        position,
-                        sequenceNumber,
-                        sequenceNumber,
-                        history.getElapsedMs() + runMs,
-                        runMs,
-                        failedMove,
-                        "exited"));
+    private void recordFailure(FailureLocation position, long runMs, boolean failedMove) {
+        FailureLocation failed =
+                position.toBuilder().setExecutionId(++executionCount).build();
+        history = FailureHistories.recordFailure(history, failed, history.getElapsedMs() + runMs, runMs, failedMove)
+                .build();
     }
 
-    private static Position createPosition(int machine, Integer... slots) {
-        return new Position(SITE, machine, List.of(slots));
+    private static FailureLocation createPosition(int machine, Integer... slots) {
+        return FailureLocation.newBuilder()
+                .setSite(SITE)
+                .setMachine(machine)
+                .addAllSlots(List.of(slots))
+                .build();
     }
 }

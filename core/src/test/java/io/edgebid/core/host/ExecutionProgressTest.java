@@ -28,7 +28,7 @@ class ExecutionProgressTest {
             progress = requireNonNull(progress.advance(createStatus(1, EXECUTION_PHASE_READY, elapsedMs)));
         }
 
-        assertThat(progress.getUptime()).isEqualTo(new Uptime(Uptime.Kind.READY, 500));
+        assertThat(progress.getUptime()).isEqualTo(new Uptime(true, false, 500));
     }
 
     private static ExecutionStatus createStatus(long revision, ExecutionPhase phase, long elapsedMs) {
