@@ -35,18 +35,13 @@ final class CallExecution<T> implements RetryLoop.Environment {
     /** A node's own explanation, which says more than another node's connection error. */
     private @Nullable Problem serverProblem;
 
-    CallExecution(
-            Call<T> call,
-            EventLoop loop,
-            List<NodeConnections> nodes,
-            NodeSelector selector,
-            CompletableFuture<T> result) {
+    CallExecution(Call<T> call, SiteConnections site, CompletableFuture<T> result) {
         this.call = call;
-        this.loop = loop;
-        this.nodes = nodes;
-        this.selector = selector;
+        this.loop = site.loop;
+        this.nodes = site.nodes;
+        this.selector = site.selector;
         this.result = result;
-        this.retryLoop = new RetryLoop(call.policy(), selector, this);
+        this.retryLoop = new RetryLoop(call.policy(), selector, site.detector, site, this);
     }
 
     void start() {
@@ -54,17 +49,6 @@ final class CallExecution<T> implements RetryLoop.Environment {
         // Unlike the timer's task, its listener also runs when closing the transport cancels the timer.
         deadlineTimer = loop.schedule(() -> {}, remainingNanos, NANOSECONDS).addListener(_ -> finish());
         retryLoop.startAttempt();
-    }
-
-    @Override
-    public long nanoTime() {
-        return System.nanoTime();
-    }
-
-    @Override
-    public Runnable schedule(long delayNanos, Runnable action) {
-        Future<?> timer = loop.schedule(action, delayNanos, NANOSECONDS);
-        return () -> timer.cancel(false);
     }
 
     @Override
@@ -109,8 +93,9 @@ final class CallExecution<T> implements RetryLoop.Environment {
 
     private void acceptResponse(int nodeIndex, Response response) {
         if (response.status() == 200) {
-            T value = parseBody(response, call.responseType());
-            selector.recordSuccess(nodeIndex, response.leader(), System.nanoTime());
+            Class<T> type = call.responseType();
+            T value = type == Response.class ? type.cast(response) : parseBody(response, type);
+            retryLoop.recordSuccess(nodeIndex, response.leader());
             result.complete(value);
             return;
         }

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -52,7 +53,11 @@ final class Http2Session extends Http2EventAdapter {
     /** Stream ids and send times are 31-bit numbers, so a connection is replaced well before either runs out. */
     private static final int MAX_COUNTER_VALUE = 1 << 30;
 
+    /** {@code onActivity} runs after every read, and {@code onRoundTrip} gets the nanoseconds of each ping. */
+    record Observer(Runnable onActivity, LongConsumer onRoundTrip) {}
+
     private final Channel channel;
+    private final Observer observer;
     private final AsciiString scheme;
     private final AsciiString authority;
     private final Http2Connection connection = new DefaultHttp2Connection(/* server= */ false);
@@ -82,7 +87,8 @@ final class Http2Session extends Http2EventAdapter {
     }
 
     /** Sends the preface on {@code channel}, which is connected to {@code url}. */
-    Http2Session(Channel channel, URI url) {
+    Http2Session(Channel channel, URI url, Observer observer) {
+        this.observer = observer;
         this.channel = channel;
         scheme = toHeaderName(url.getScheme());
         authority = AsciiString.of(url.getRawAuthority());
@@ -132,6 +138,11 @@ final class Http2Session extends Http2EventAdapter {
         startWaitingExchanges();
     }
 
+    void sendPing() {
+        var _ = codec.encoder().writePing(codecContext, /* ack= */ false, System.nanoTime(), codecContext.newPromise());
+        channel.flush();
+    }
+
     /** Closes the connection once it accepts no more requests and has none open. */
     void closeIfDrained() {
         if (exchangesByStreamId.isEmpty() && !isAcceptingRequests()) {
@@ -148,6 +159,11 @@ final class Http2Session extends Http2EventAdapter {
                     .incrementWindowSize(connection.connectionStream(), RECEIVE_WINDOW_BYTES);
             confirmation.trySuccess(true);
         }
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext context, long sentNanos) {
+        observer.onRoundTrip().accept(Math.max(0, System.nanoTime() - sentNanos));
     }
 
     @Override
@@ -285,6 +301,7 @@ final class Http2Session extends Http2EventAdapter {
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             lastReadNanos = System.nanoTime();
+            observer.onActivity().run();
             startWaitingExchanges();
             closeIfDrained();
         }

@@ -53,6 +53,7 @@ final class NodeConnections {
     private final URI url;
     private final HostAddresses addresses;
     private final EventLoop loop;
+    private final Http2Session.Observer observer;
     private final NodeDialer dialer;
     private final ConnectionPool pool;
 
@@ -60,7 +61,13 @@ final class NodeConnections {
     /** Completes when the first connection has shown which version the node speaks. */
     private Future<?> negotiation;
 
-    NodeConnections(EventLoop loop, URI url, HostAddresses addresses, @Nullable SSLContext sslContext) {
+    NodeConnections(
+            EventLoop loop,
+            URI url,
+            HostAddresses addresses,
+            @Nullable SSLContext sslContext,
+            Http2Session.Observer observer) {
+        this.observer = observer;
         this.url = url;
         this.addresses = addresses;
         this.loop = loop;
@@ -92,6 +99,17 @@ final class NodeConnections {
             onSuccess(addresses.resolveAddresses(loop, policy.lookupTimeoutMs), response, _ -> sender.run());
         }
         return response;
+    }
+
+    /** Pings over the connection of the open requests. HTTP/1.1 has no ping, so such a node counts as responsive. */
+    void sendPing() {
+        negotiation.addListener(_ -> {
+            if (session != null) {
+                session.sendPing();
+            } else if (!pool.isEmpty()) {
+                observer.onActivity().run();
+            }
+        });
     }
 
     /** Negotiates again whenever no connection is left, since the node may have been upgraded. */
@@ -128,8 +146,9 @@ final class NodeConnections {
                 tryPlainHttp2(channel, result);
                 return;
             }
+            observer.onActivity().run();
             if (NodeDialer.hasNegotiatedHttp2(channel)) {
-                session = new Http2Session(channel, url);
+                session = new Http2Session(channel, url, observer);
             } else {
                 pool.addChannel(addHttp1Handlers(channel));
             }
@@ -140,7 +159,7 @@ final class NodeConnections {
 
     /** Without TLS there is no ALPN. A node without HTTP/2 rejects the preface, which ends this connection. */
     private void tryPlainHttp2(Channel channel, Promise<Boolean> result) {
-        Http2Session candidate = new Http2Session(channel, url);
+        Http2Session candidate = new Http2Session(channel, url, observer);
         Future<?> timer = loop.schedule(
                 () -> {
                     result.tryFailure(new IOException("no response within " + PREFACE_TIMEOUT_MS + " ms"));

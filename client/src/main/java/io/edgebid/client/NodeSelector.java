@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** Chooses among a site's nodes, by index, from what earlier requests revealed. Confined to one event loop. */
 public final class NodeSelector {
     public static final int NONE = -1;
-    /** A node that has answered nothing for this long is silent. No attempt is duplicated sooner. */
+    /** A node that has answered no request for this long is suspected, even if it answers pings: it may be cut off. */
     public static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** Beyond this many open attempts at the leader, other nodes do the HTTP work (journal/single-origin.md). */
@@ -29,6 +29,8 @@ public final class NodeSelector {
     private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final long[] avoidedUntilNanos;
+    private final boolean[] silent;
+    private final long[] silentUntilNanos;
     private final long[] lastSuccessNanos;
     private final int[] openAttemptCounts;
     private int preferredIndex;
@@ -39,6 +41,8 @@ public final class NodeSelector {
         avoidedUntilNanos = new long[nodeCount];
         Arrays.fill(avoidedUntilNanos, nowNanos);
         lastSuccessNanos = avoidedUntilNanos.clone();
+        silent = new boolean[nodeCount];
+        silentUntilNanos = new long[nodeCount];
         backlogEndNanos = nowNanos;
         openAttemptCounts = new int[nodeCount];
         nextDuplicateNanos = nowNanos - DUPLICATE_BURST_COUNT * DUPLICATE_INTERVAL_NANOS;
@@ -79,7 +83,17 @@ public final class NodeSelector {
     }
 
     private boolean isAvoided(int index, long nowNanos) {
-        return nowNanos - avoidedUntilNanos[index] < 0;
+        return nowNanos - avoidedUntilNanos[index] < 0 || (silent[index] && nowNanos - silentUntilNanos[index] < 0);
+    }
+
+    /** Unlike a failure, this keeps the preference, and ends as soon as the node sends anything. */
+    void recordSilence(int index, long nowNanos) {
+        silent[index] = true;
+        silentUntilNanos[index] = nowNanos + AVOIDANCE_NANOS;
+    }
+
+    void clearSilence(int index) {
+        silent[index] = false;
     }
 
     void recordAttemptStart(int index) {

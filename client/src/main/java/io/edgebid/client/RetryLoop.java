@@ -8,13 +8,8 @@ public final class RetryLoop {
     private static final int MAX_OPEN_ATTEMPT_COUNT = 3;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The call's clock and transport. Every method and scheduled action runs on one thread. */
+    /** The call's transport. */
     public interface Environment {
-        long nanoTime();
-
-        /** Returns what cancels {@code action}. */
-        Runnable schedule(long delayNanos, Runnable action);
-
         /** Its end must be reported to {@link RetryLoop#finishAttempt}. */
         void sendAttempt(int nodeIndex);
 
@@ -26,6 +21,8 @@ public final class RetryLoop {
 
     private final RetryPolicy policy;
     private final NodeSelector selector;
+    private final FailureDetector detector;
+    private final Scheduler scheduler;
     private final Environment environment;
     private final BitSet openNodes = new BitSet();
     /** The nodes attempted in the current pass over the site. */
@@ -33,7 +30,14 @@ public final class RetryLoop {
 
     private Runnable timerCanceller = () -> {};
 
-    public RetryLoop(RetryPolicy policy, NodeSelector selector, Environment environment) {
+    public RetryLoop(
+            RetryPolicy policy,
+            NodeSelector selector,
+            FailureDetector detector,
+            Scheduler scheduler,
+            Environment environment) {
+        this.detector = detector;
+        this.scheduler = scheduler;
         this.policy = policy;
         this.selector = selector;
         this.environment = environment;
@@ -44,7 +48,7 @@ public final class RetryLoop {
         if (environment.isFinished() || openNodes.cardinality() >= MAX_OPEN_ATTEMPT_COUNT) {
             return;
         }
-        long nowNanos = environment.nanoTime();
+        long nowNanos = scheduler.nanoTime();
         int nodeIndex = selector.selectNode(attemptedNodes, nowNanos);
         if (nodeIndex != NodeSelector.NONE) {
             attemptedNodes.set(nodeIndex);
@@ -54,6 +58,9 @@ public final class RetryLoop {
                 setTimer(NodeSelector.SILENCE_TIMEOUT_NANOS, () -> checkSilence(nodeIndex, nowNanos));
             }
             environment.sendAttempt(nodeIndex);
+            if (policy == RetryPolicy.FAILOVER && openNodes.get(nodeIndex)) {
+                detector.addAttempt(nodeIndex, this);
+            }
         } else if (policy == RetryPolicy.FAILOVER) {
             setTimer(RETRY_DELAY_NANOS, this::startNextPass);
         } else if (openNodes.isEmpty()) {
@@ -61,10 +68,19 @@ public final class RetryLoop {
         }
     }
 
+    /** Records a successful attempt, before {@link #finishAttempt}. */
+    public void recordSuccess(int nodeIndex, boolean leader) {
+        selector.recordSuccess(nodeIndex, leader, scheduler.nanoTime());
+        if (policy == RetryPolicy.FAILOVER) {
+            detector.recordAnswer(nodeIndex);
+        }
+    }
+
     /** Starts the next attempt unless the call is finished. With {@code repeatable}, it may go to the same node. */
     public void finishAttempt(int nodeIndex, boolean repeatable) {
         openNodes.clear(nodeIndex);
         selector.recordAttemptEnd(nodeIndex);
+        detector.removeAttempt(nodeIndex, this);
         attemptedNodes.set(nodeIndex, !repeatable);
         startAttempt();
     }
@@ -73,13 +89,21 @@ public final class RetryLoop {
         timerCanceller.run();
     }
 
+    /** The node of an open attempt has failed. */
+    void duplicateAttempt(int nodeIndex) {
+        selector.recordFailure(nodeIndex, scheduler.nanoTime());
+        if (openNodes.cardinality() == 1) {
+            startAttempt();
+        }
+    }
+
     private void startNextPass() {
         attemptedNodes.and(openNodes);
         startAttempt();
     }
 
     private void checkSilence(int nodeIndex, long attemptNanos) {
-        long delayNanos = selector.requestDuplicate(nodeIndex, attemptNanos, environment.nanoTime());
+        long delayNanos = selector.requestDuplicate(nodeIndex, attemptNanos, scheduler.nanoTime());
         if (delayNanos > 0) {
             setTimer(delayNanos, () -> checkSilence(nodeIndex, attemptNanos));
         } else {
@@ -88,6 +112,6 @@ public final class RetryLoop {
     }
 
     private void setTimer(long delayNanos, Runnable action) {
-        timerCanceller = environment.schedule(delayNanos, action);
+        timerCanceller = scheduler.schedule(delayNanos, action);
     }
 }

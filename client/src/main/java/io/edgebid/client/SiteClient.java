@@ -27,7 +27,6 @@ import io.edgebid.api.TaskListing;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.client.NodeConnections.Response;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.PromiseCombiner;
@@ -41,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,20 +50,15 @@ import org.jspecify.annotations.Nullable;
  * call with it. Futures complete on a thread of the transport, which their callbacks must not block.
  */
 public final class SiteClient {
-    private final EventLoop loop;
-    private final List<NodeConnections> nodes;
-    private final NodeSelector selector;
+    private final SiteConnections site;
     private final String authorization;
     private final String keyPrefix = UUID.randomUUID() + "-";
     private final AtomicLong keyCount = new AtomicLong();
 
     public SiteClient(ClientTransport transport, SiteAccess access) {
-        loop = transport.assignEventLoop();
-        SSLContext sslContext = access.createSslContext();
-        nodes = access.nodeUrls().stream()
-                .map(url -> new NodeConnections(loop, url, transport.getAddresses(url.getHost()), sslContext))
-                .toList();
-        selector = new NodeSelector(nodes.size(), System.nanoTime());
+        site = new SiteConnections(transport, access, onFinished -> {
+            var _ = queryLeader("/v1/site", Response.class).whenComplete((_, _) -> onFinished.run());
+        });
         authorization = "Bearer " + access.token();
     }
 
@@ -77,12 +70,12 @@ public final class SiteClient {
      */
     public CompletableFuture<Void> openConnections(int countPerNode) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        loop.execute(() -> {
-            PromiseCombiner probes = new PromiseCombiner(loop);
-            for (int index = 0; index < countPerNode * nodes.size(); index++) {
-                probes.add(probeNode(index % nodes.size()));
+        site.loop.execute(() -> {
+            PromiseCombiner probes = new PromiseCombiner(site.loop);
+            for (int index = 0; index < countPerNode * site.nodes.size(); index++) {
+                probes.add(probeNode(index % site.nodes.size()));
             }
-            probes.finish(loop.<Void>newPromise().addListener(_ -> result.complete(null)));
+            probes.finish(site.loop.<Void>newPromise().addListener(_ -> result.complete(null)));
         });
         return result;
     }
@@ -165,7 +158,7 @@ public final class SiteClient {
      * @param cursor that of the last event already handled, {@link TaskEvent#FIRST_CURSOR}, or null for now
      */
     public EventSubscription followEvents(@Nullable String cursor, EventFilter filter, Consumer<TaskEvent> listener) {
-        return new EventSubscription(loop, nodes, authorization, cursor, filter, listener);
+        return new EventSubscription(site.loop, site.nodes, authorization, cursor, filter, listener);
     }
 
     public CompletableFuture<SiteStatus> getSite() {
@@ -213,15 +206,17 @@ public final class SiteClient {
 
     private Future<Response> probeNode(int nodeIndex) {
         Call<NodeHealth> call = createHealthCall();
-        Future<Response> response = nodes.get(nodeIndex)
+        Future<Response> response = site.nodes
+                .get(nodeIndex)
                 .sendRequest(() -> call.createRequest(0), call.policy(), /* newConnectionRequired= */ true);
-        Future<?> timer = loop.schedule(() -> response.cancel(false), call.policy().timeoutMs, TimeUnit.MILLISECONDS);
+        Future<?> timer =
+                site.loop.schedule(() -> response.cancel(false), call.policy().timeoutMs, TimeUnit.MILLISECONDS);
         return response.addListener(_ -> {
             timer.cancel(false);
             if (response.isSuccess()) {
-                selector.recordSuccess(nodeIndex, response.getNow().leader(), System.nanoTime());
+                site.selector.recordSuccess(nodeIndex, response.getNow().leader(), System.nanoTime());
             } else {
-                selector.recordFailure(nodeIndex, System.nanoTime());
+                site.selector.recordFailure(nodeIndex, System.nanoTime());
             }
         });
     }
@@ -286,7 +281,7 @@ public final class SiteClient {
 
     private <T> CompletableFuture<T> executeCall(Call<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        loop.execute(new CallExecution<>(call, loop, nodes, selector, result)::start);
+        site.loop.execute(new CallExecution<>(call, site, result)::start);
         return result;
     }
 

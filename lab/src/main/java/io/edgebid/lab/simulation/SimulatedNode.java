@@ -193,6 +193,14 @@ public final class SimulatedNode {
         scheduleAfterLocalDelay(() -> process.acceptRequest(request, sendReply));
     }
 
+    /** Runs {@code onAnswer} once this node's event loop has answered, which a dead process never does. */
+    void sendPing(Runnable onAnswer) {
+        scheduleAfterLocalDelay(() -> {
+            VirtualLoop loop = process.loop;
+            loop.dispatch(() -> loop.emit(() -> scheduleAfterLocalDelay(onAnswer)));
+        });
+    }
+
     void receiveFrame(Transmission transmission) {
         Node node = process.node;
         long arrivalNanos = process.loop.nanoTime();
