@@ -19,9 +19,28 @@ public final class ClientTransport implements AutoCloseable {
     private final Executor lookupExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("edgebid-lookup", /* daemon= */ true));
 
+    private final boolean warmsUp;
+
+    /** The first {@link SiteClient} of this JVM blocks for about a second in its constructor, to warm up. */
     public ClientTransport(int threadCount) {
+        this(threadCount, /* warmsUp= */ true);
+    }
+
+    /** For a program that makes a few calls and exits. Its first calls take several hundred milliseconds. */
+    public static ClientTransport createWithoutWarmUp(int threadCount) {
+        return new ClientTransport(threadCount, /* warmsUp= */ false);
+    }
+
+    private ClientTransport(int threadCount, boolean warmsUp) {
+        this.warmsUp = warmsUp;
         group = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("edgebid-client", /* daemon= */ true), NioIoHandler.newFactory());
+    }
+
+    void warmUp(SiteAccess access) {
+        if (warmsUp) {
+            ClientWarmUp.warmUp(access);
+        }
     }
 
     EventLoop assignEventLoop() {

@@ -56,6 +56,7 @@ public final class SiteClient {
     private final AtomicLong keyCount = new AtomicLong();
 
     public SiteClient(ClientTransport transport, SiteAccess access) {
+        transport.warmUp(access);
         site = new SiteConnections(transport, access, onFinished -> {
             var _ = queryLeader("/v1/site", Response.class).whenComplete((_, _) -> onFinished.run());
         });

@@ -94,7 +94,7 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
     }
 
     private List<MachineStatus> queryMachines(List<Member> members) throws IOException {
-        try (ClientTransport transport = new ClientTransport(1)) {
+        try (ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
             List<CompletableFuture<MachineStatus>> queries = new ArrayList<>();
             for (Member member : members) {
                 queries.add(queryMachine(transport, member));

@@ -78,7 +78,7 @@ public final class DemoCommand implements Callable<Integer> {
                 scenario, new OutputDirectory(directory, overwrite.enabled), outputOptions::printProgress);
         try (Cluster cluster = benchmark.startCluster(
                         launchOptions.createLauncher(outputOptions), ClusterSpec.of(scenario.city()));
-                ClientTransport transport = new ClientTransport(1)) {
+                ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
             Path clusterDirectory = cluster.getDirectory().root();
             DemoActions actions = new DemoActions(cluster, ClusterManifest.read(clusterDirectory), transport);
             try (Dashboard dashboard =

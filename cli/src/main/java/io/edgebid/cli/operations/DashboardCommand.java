@@ -47,7 +47,7 @@ public final class DashboardCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (ClientTransport transport = new ClientTransport(1);
+        try (ClientTransport transport = ClientTransport.createWithoutWarmUp(1);
                 Dashboard dashboard = startDashboard(directory, transport, port, Map.of())) {
             spec.commandLine().getErr().println("The dashboard runs until Ctrl-C.");
             spec.commandLine().getOut().println(dashboard.getUrl());

@@ -37,7 +37,7 @@ public abstract class ClientCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (ClientTransport transport = new ClientTransport(1)) {
+        try (ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
             return runCommand(transport);
         } catch (CompletionException e) {
             if (outputOptions.json && e.getCause() instanceof ApiException failure) {

@@ -104,7 +104,7 @@ final class LoadDriver implements ReplayTarget {
             boolean connectsAhead,
             Consumer<DriverRun> runWriter) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_TRANSPORT_THREAD_COUNT);
-        try (ClientTransport transport = new ClientTransport(threadCount)) {
+        try (ClientTransport transport = ClientTransport.createWithoutWarmUp(threadCount)) {
             LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, connectsAhead, transport);
             try {
                 return driver.runReplay(run -> {

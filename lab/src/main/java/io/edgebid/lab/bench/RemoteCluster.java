@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /** A running cluster that is reached only through its HTTP API, so its processes cannot be signalled. */
 final class RemoteCluster implements FaultControl, AutoCloseable {
-    private final ClientTransport transport = new ClientTransport(1);
+    private final ClientTransport transport = ClientTransport.createWithoutWarmUp(1);
     private final Map<String, Host> hostsByName = new TreeMap<>();
 
     /** {@code client} reaches one of the host's nodes, which fail together. */

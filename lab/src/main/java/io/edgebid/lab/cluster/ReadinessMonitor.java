@@ -53,7 +53,7 @@ public final class ReadinessMonitor {
         Duration deadline = STALL_TIMEOUT;
         Duration nextProgressTime = PROGRESS_INTERVAL;
         long maxStepCount = 0;
-        try (ClientTransport transport = new ClientTransport(1)) {
+        try (ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
             Map<NodeId, SiteClient> clients = manifest.createNodeClients(transport);
             while (true) {
                 failureCheck.run();
