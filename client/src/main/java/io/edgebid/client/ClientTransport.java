@@ -9,19 +9,33 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** The threads and resolved names that any number of {@link SiteClient}s share. Each client runs on one of them. */
 public final class ClientTransport implements AutoCloseable {
+    private static final int HANDSHAKE_THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+
     private final EventLoopGroup group;
     private final Map<String, HostAddresses> addressesByHost = new ConcurrentHashMap<>();
     /** Not virtual threads, whose few carriers a lookup would occupy. They exit when idle, so nothing shuts them down. */
     private final Executor lookupExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("edgebid-lookup", /* daemon= */ true));
 
+    /** A TLS handshake computes for milliseconds, which would delay every other request of its event loop. */
+    private final ThreadPoolExecutor handshakeExecutor = new ThreadPoolExecutor(
+            HANDSHAKE_THREAD_COUNT,
+            HANDSHAKE_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            // It holds at most one task for each connection that is opening.
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("edgebid-handshake", /* daemon= */ true));
+
     private final boolean warmsUp;
 
-    /** The first {@link SiteClient} of this JVM blocks for about a second in its constructor, to warm up. */
+    /** The first {@link SiteClient} of this JVM blocks for 1 to 2 s in its constructor, to warm up. */
     public ClientTransport(int threadCount) {
         this(threadCount, /* warmsUp= */ true);
     }
@@ -33,6 +47,7 @@ public final class ClientTransport implements AutoCloseable {
 
     private ClientTransport(int threadCount, boolean warmsUp) {
         this.warmsUp = warmsUp;
+        handshakeExecutor.allowCoreThreadTimeOut(true);
         group = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("edgebid-client", /* daemon= */ true), NioIoHandler.newFactory());
     }
@@ -47,6 +62,10 @@ public final class ClientTransport implements AutoCloseable {
         return group.next();
     }
 
+    Executor getHandshakeExecutor() {
+        return handshakeExecutor;
+    }
+
     HostAddresses getAddresses(String host) {
         return addressesByHost.computeIfAbsent(host, _ -> new HostAddresses(host, lookupExecutor));
     }
@@ -55,5 +74,6 @@ public final class ClientTransport implements AutoCloseable {
     @Override
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+        handshakeExecutor.shutdown();
     }
 }

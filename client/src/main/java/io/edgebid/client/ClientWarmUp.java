@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientWarmUp {
     private static final System.Logger LOG = System.getLogger(ClientWarmUp.class.getName());
-    private static final int CONNECTION_COUNT = Integer.getInteger("wc", 4);
-    /** In total above the 200 calls after which a JVM compiles a method. */
-    private static final int BATCHES_PER_CONNECTION = Integer.getInteger("wb", 8);
+    /** Each has two connections, and so two handshakes. */
+    private static final int CLIENT_COUNT = 2;
+    /** A JVM compiles a method after 200 calls, and later while its compiler has a backlog. */
+    private static final int BATCHES_PER_CLIENT = 40;
 
     private static final int PAIRS_PER_BATCH = 8;
 
@@ -75,14 +76,14 @@ final class ClientWarmUp {
                     List.of(url, url),
                     "token",
                     generated == null ? null : generated.authorityPem());
-            for (int count = 0; count < CONNECTION_COUNT / 2; count++) {
+            for (int count = 0; count < CLIENT_COUNT; count++) {
                 sendRequests(new SiteClient(transport, access));
             }
         }
     }
 
     private static void sendRequests(SiteClient client) throws IOException {
-        for (int batch = 0; batch < 2 * BATCHES_PER_CONNECTION; batch++) {
+        for (int batch = 0; batch < BATCHES_PER_CLIENT; batch++) {
             List<CompletableFuture<PlacementAnswer>> answers = new ArrayList<>();
             for (int count = 0; count < PAIRS_PER_BATCH; count++) {
                 answers.add(client.offloadTask(TASK.id()));

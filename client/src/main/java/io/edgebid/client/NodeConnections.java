@@ -62,16 +62,16 @@ final class NodeConnections {
     private Future<?> negotiation;
 
     NodeConnections(
+            ClientTransport transport,
             EventLoop loop,
             URI url,
-            HostAddresses addresses,
             @Nullable SSLContext sslContext,
             Http2Session.Observer observer) {
         this.observer = observer;
         this.url = url;
-        this.addresses = addresses;
+        addresses = transport.getAddresses(url.getHost());
         this.loop = loop;
-        dialer = new NodeDialer(loop, url, addresses, sslContext);
+        dialer = new NodeDialer(transport, loop, url, sslContext);
         pool = new ConnectionPool(loop, this::openPooledChannel);
         negotiation = loop.newSucceededFuture(true);
     }

@@ -14,6 +14,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.URI;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -30,12 +31,14 @@ final class NodeDialer {
     private final URI url;
     private final HostAddresses addresses;
     private final @Nullable SSLContext sslContext;
+    private final Executor handshakeExecutor;
     private final Bootstrap bootstrap;
 
-    NodeDialer(EventLoop loop, URI url, HostAddresses addresses, @Nullable SSLContext sslContext) {
+    NodeDialer(ClientTransport transport, EventLoop loop, URI url, @Nullable SSLContext sslContext) {
         this.loop = loop;
         this.url = url;
-        this.addresses = addresses;
+        addresses = transport.getAddresses(url.getHost());
+        handshakeExecutor = transport.getHandshakeExecutor();
         this.sslContext = sslContext;
         bootstrap = new Bootstrap()
                 .group(loop)
@@ -57,7 +60,7 @@ final class NodeDialer {
                         .start());
         onSuccess(connection, result, channel -> {
             if (SiteAccess.isEncrypted(url)) {
-                SslHandler tls = new SslHandler(createEngine(offersHttp2));
+                SslHandler tls = new SslHandler(createEngine(offersHttp2), handshakeExecutor);
                 channel.pipeline().addFirst(tls);
                 onSuccess(tls.handshakeFuture(), result, result::trySuccess);
             } else {

@@ -28,9 +28,9 @@ final class SiteConnections implements FailureDetector.Environment {
         SSLContext sslContext = access.createSslContext();
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new NodeConnections(
+                        transport,
                         loop,
                         access.nodeUrls().get(index),
-                        transport.getAddresses(access.nodeUrls().get(index).getHost()),
                         sslContext,
                         new Http2Session.Observer(() -> detector.recordActivity(index), detector::recordRoundTrip)))
                 .toList();
