@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +111,12 @@ public final class PeerTls {
         return (client ? clientContext : serverContext).newHandler(allocator);
     }
 
+    public SSLEngine createEngine(ByteBufAllocator allocator, boolean client) {
+        return (client ? clientContext : serverContext).newEngine(allocator);
+    }
+
     /** Returns the dialing side of a connection for blobs. */
-    public SslHandler createBlobHandler(ByteBufAllocator allocator) {
+    public SSLEngine createBlobEngine(ByteBufAllocator allocator) {
         // Lazy, since most nodes never need it.
         if (blobClientContext == null) {
             try {
@@ -120,7 +125,7 @@ public final class PeerTls {
                 throw new UncheckedIOException(e);
             }
         }
-        return blobClientContext.newHandler(allocator);
+        return blobClientContext.newEngine(allocator);
     }
 
     /** Returns the server side of an API connection, whose client presents a token instead of a certificate. */
@@ -154,8 +159,8 @@ public final class PeerTls {
     }
 
     /** Checks the peer of a handshake, which may have completed under earlier credentials, against these. */
-    public void checkNotRevoked(SslHandler handler, int minGeneration) throws SSLException, CertificateException {
-        Certificate[] peerChain = handler.engine().getSession().getPeerCertificates();
+    public void checkNotRevoked(SSLEngine engine, int minGeneration) throws SSLException, CertificateException {
+        Certificate[] peerChain = engine.getSession().getPeerCertificates();
         int generation = Certificates.readGeneration((X509Certificate) peerChain[0]);
         if (generation < minGeneration) {
             throw new CertificateException("its certificate is revoked: the generation must be at least "
@@ -174,19 +179,19 @@ public final class PeerTls {
     }
 
     /** Returns the node at the other end of a completed handshake, provided that it speaks {@link #PROTOCOL}. */
-    public static NodeId readPeerId(SslHandler handler) throws SSLException, CertificateException {
-        CertificateIdentity identity = CertificateIdentity.read(
-                (X509Certificate) handler.engine().getSession().getPeerCertificates()[0]);
+    public static NodeId readPeerId(SSLEngine engine) throws SSLException, CertificateException {
+        CertificateIdentity identity =
+                CertificateIdentity.read((X509Certificate) engine.getSession().getPeerCertificates()[0]);
         NodeId peer = new NodeId(identity.site(), identity.index());
-        if (!PROTOCOL.equals(handler.applicationProtocol()) && !isForBlobs(handler)) {
+        if (!PROTOCOL.equals(engine.getApplicationProtocol()) && !isForBlobs(engine)) {
             throw new SSLException(peer + " does not support protocol version " + PROTOCOL
                     + ": it runs an incompatible release of edgebid, so upgrade all nodes of the city together");
         }
         return peer;
     }
 
-    public static boolean isForBlobs(SslHandler handler) {
-        return BLOB_PROTOCOL.equals(handler.applicationProtocol());
+    public static boolean isForBlobs(SSLEngine engine) {
+        return BLOB_PROTOCOL.equals(engine.getApplicationProtocol());
     }
 
     /** Returns the message of the root cause, since the outer ones say only that a handshake failed. */
@@ -239,7 +244,7 @@ public final class PeerTls {
                 transferMessages(client, server);
                 transferMessages(server, client);
             }
-            return readPeerId(clientHandler);
+            return readPeerId(clientHandler.engine());
         } finally {
             client.finishAndReleaseAll();
             server.finishAndReleaseAll();

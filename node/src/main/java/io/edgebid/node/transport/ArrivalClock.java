@@ -2,8 +2,8 @@ package io.edgebid.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.time.Instant;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * for the link's. The result is never too early, since leases and latency limits rely on it. This is the connection's buffer
  * allocator because Netty calls nothing else before a read.
  */
-final class ArrivalClock extends AdaptiveRecvByteBufAllocator {
+final class ArrivalClock extends FixedRecvByteBufAllocator {
+    private final ByteBuf readBuffer;
     private final LongSupplier clock;
     private final LongSupplier unixClock;
     private @Nullable SocketPeeker peeker;
@@ -27,12 +28,14 @@ final class ArrivalClock extends AdaptiveRecvByteBufAllocator {
 
     private long emptyOffsetNanos;
 
-    ArrivalClock(Channel channel, LongSupplier clock) {
-        this(channel, clock, () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
+    ArrivalClock(Channel channel, ByteBuf readBuffer, LongSupplier clock) {
+        this(channel, readBuffer, clock, () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()));
     }
 
-    /** Called before the channel's first read. */
-    ArrivalClock(Channel channel, LongSupplier clock, LongSupplier unixClock) {
+    /** Called before the channel's first read. Every read overwrites {@code readBuffer}, which must be unreleasable. */
+    ArrivalClock(Channel channel, ByteBuf readBuffer, LongSupplier clock, LongSupplier unixClock) {
+        super(readBuffer.capacity());
+        this.readBuffer = readBuffer;
         this.clock = clock;
         this.unixClock = unixClock;
         maxMessagesPerRead(channel.metadata().defaultMaxMessagesPerRead());
@@ -81,7 +84,7 @@ final class ArrivalClock extends AdaptiveRecvByteBufAllocator {
 
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
-            ByteBuf buffer = super.allocate(allocator);
+            ByteBuf buffer = readBuffer.clear();
             if (peeker != null) {
                 peekSocket(peeker, buffer.writableBytes());
             }

@@ -8,15 +8,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection, from its TLS handshake to its end. It decides who the sender is and what it may send. */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements TlsStream.Listener {
     /**
      * The kernel closes a connection whose data stays unacknowledged this long. Without it, retransmission backoff
      * would keep a healed link silent for as long as it was cut. A paused peer's kernel still acknowledges, until
@@ -29,18 +32,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private final Transport transport;
     private final Channel channel;
-    private final SslHandler tlsHandler;
+    private final SSLEngine engine;
+    private final TlsStream stream;
+    private final FrameCodec codec = new FrameCodec();
+    private final Future<?> handshakeTimeout;
     private final ArrivalClock arrivalClock;
     private final @Nullable Peer dialedPeer;
     private @Nullable Peer authenticatedPeer;
     private boolean closed;
 
-    /** Starts the handshake on a connected {@code channel}. {@code dialedPeer} is null for an accepted one. */
+    /** {@code channel} is connected. {@code dialedPeer} is null for an accepted one. */
     Connection(Transport transport, Channel channel, PeerTls tls, @Nullable Peer dialedPeer) {
         this.transport = transport;
         this.channel = channel;
         this.dialedPeer = dialedPeer;
-        arrivalClock = new ArrivalClock(channel, transport::readClock);
+        arrivalClock = new ArrivalClock(channel, transport.getBuffers().getReadBuffer(), transport::readClock);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (channel instanceof EpollSocketChannel socket) {
             socket.config()
@@ -48,11 +54,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
                     .setTcpKeepIntvl(1);
         }
-        tlsHandler = dialedPeer != null && dialedPeer.isForBlobs()
-                ? tls.createBlobHandler(channel.alloc())
-                : tls.createHandler(channel.alloc(), dialedPeer != null);
-        tlsHandler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-        channel.pipeline().addLast(tlsHandler, new FrameCodec(), this);
+        engine = dialedPeer != null && dialedPeer.isForBlobs()
+                ? tls.createBlobEngine(channel.alloc())
+                : tls.createEngine(channel.alloc(), dialedPeer != null);
+        stream = new TlsStream(engine, channel, transport.getBuffers(), this);
+        handshakeTimeout = channel.eventLoop()
+                .schedule(
+                        () -> rejectPeer("handshake timed out after " + HANDSHAKE_TIMEOUT_MILLIS + " ms"),
+                        HANDSHAKE_TIMEOUT_MILLIS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    void startHandshake() {
+        channel.pipeline().addLast(this);
+        try {
+            stream.startHandshake();
+        } catch (SSLException e) {
+            rejectPeer(PeerTls.describeFailure(e));
+        }
     }
 
     boolean isDialed() {
@@ -63,8 +82,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel;
     }
 
-    void writeMessages(ByteBuf messages) {
-        var _ = channel.writeAndFlush(messages, channel.voidPromise());
+    void writeMessages(List<byte[]> messages) {
+        try {
+            stream.writeMessages(messages);
+        } catch (SSLException e) {
+            rejectPeer(PeerTls.describeFailure(e));
+        }
     }
 
     void close() {
@@ -72,6 +95,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         closed = true;
+        handshakeTimeout.cancel(/* mayInterruptIfRunning= */ false);
+        stream.close();
         transport.onHandshakeEnded(this);
         if (authenticatedPeer != null) {
             transport.onDisconnected(authenticatedPeer, this);
@@ -82,24 +107,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (closed || !(event instanceof SslHandshakeCompletionEvent completion)) {
-            return;
-        }
-        if (completion.isSuccess()) {
-            authenticatePeer();
-        } else {
-            exceptionCaught(context, completion.cause());
-        }
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
+        stream.readRecords(((ByteBuf) message).nioBuffer());
+    }
+
+    /** Ends the event here, since the pipeline's tail ignores it. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
+
+    @Override
+    public void onClosedByPeer() {
+        close();
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        Peer sender = authenticatedPeer;
-        if (closed || sender == null) {
-            return;
+    public void onPlaintext(ByteBuffer plaintext) {
+        while (!closed && authenticatedPeer != null && plaintext.hasRemaining()) {
+            FrameCodec.ReceivedFrame received = codec.decodeFrame(plaintext);
+            if (received != null) {
+                handleFrame(authenticatedPeer, received);
+            }
         }
-        FrameCodec.ReceivedFrame received = (FrameCodec.ReceivedFrame) message;
+    }
+
+    private void handleFrame(Peer sender, FrameCodec.ReceivedFrame received) {
         if (sender.isInSite()
                 || received.frame().hasEnvelope()
                 || received.frame().hasBlobTransfer()) {
@@ -134,7 +165,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void authenticatePeer() {
+    @Override
+    public void onHandshakeCompleted() {
+        handshakeTimeout.cancel(/* mayInterruptIfRunning= */ false);
         Peer peer = authorizePeer();
         if (peer != null) {
             authenticatedPeer = peer;
@@ -149,11 +182,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Returns null, having closed the connection, if the other end is not an acceptable peer. */
     private @Nullable Peer authorizePeer() {
         try {
-            NodeId id = PeerTls.readPeerId(tlsHandler);
+            NodeId id = PeerTls.readPeerId(engine);
             if (dialedPeer != null && !dialedPeer.getId().equals(id)) {
                 throw new CertificateException("expected " + dialedPeer.getId() + ", got the certificate of " + id);
             }
-            return transport.authorizePeer(id, tlsHandler);
+            return transport.authorizePeer(id, engine);
         } catch (SSLException | CertificateException e) {
             rejectPeer(PeerTls.describeFailure(e));
             return null;

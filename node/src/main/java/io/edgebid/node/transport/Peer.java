@@ -3,10 +3,8 @@ package io.edgebid.node.transport;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.platform.EventLoop;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +38,8 @@ final class Peer {
 
     private @Nullable Connection preferredConnection;
     private @Nullable Connection otherConnection;
-    private @Nullable ByteBuf queue;
+    private List<byte[]> queue = new ArrayList<>();
+    private int queuedBytes;
     private long queueStartNanos;
 
     Peer(NodeId self, NodeId id, EventLoop loop, boolean forBlobs) {
@@ -76,7 +75,7 @@ final class Peer {
     }
 
     boolean hasQueuedFrames() {
-        return queue != null;
+        return !queue.isEmpty();
     }
 
     /** Queues {@code frame} for the next {@link #flushFrames}, or drops it if the queue is full. */
@@ -84,36 +83,35 @@ final class Peer {
         if (!isConnected() && loop.nanoTime() - queueStartNanos > MAX_QUEUE_AGE_NANOS) {
             discardFrames();
         }
-        if (queue == null) {
-            queue = ByteBufAllocator.DEFAULT.directBuffer(FrameCodec.HEADER_BYTES + frame.getSerializedSize());
+        if (queue.isEmpty()) {
             queueStartNanos = loop.nanoTime();
         }
-        if (queue.readableBytes() < maxQueueBytes) {
-            FrameCodec.writeFrame(queue, frame, sentNanos);
+        if (queuedBytes < maxQueueBytes) {
+            queue.add(FrameCodec.encodeMessage(frame, sentNanos));
+            queuedBytes += queue.getLast().length;
         }
     }
 
-    /** Writes the queue with one system call, or drops it if the peer has stopped reading. Needs a connection. */
+    /** Writes the queue, or drops it if the peer has stopped reading. Needs a connection. */
     void flushFrames() {
         Connection connection = preferredConnection != null ? preferredConnection : otherConnection;
-        ByteBuf messages = queue;
-        if (connection == null || messages == null) {
+        if (connection == null || queue.isEmpty()) {
             return;
         }
-        queue = null;
+        List<byte[]> messages = queue;
+        discardFrames();
         if (connection.getChannel().isWritable()) {
-            FrameCodec.writeQueueingDelays(messages, loop.nanoTime());
+            long nowNanos = loop.nanoTime();
+            for (byte[] message : messages) {
+                FrameCodec.writeQueueingDelay(message, nowNanos);
+            }
             connection.writeMessages(messages);
-        } else {
-            messages.release();
         }
     }
 
     void discardFrames() {
-        if (queue != null) {
-            queue.release();
-            queue = null;
-        }
+        queue = new ArrayList<>();
+        queuedBytes = 0;
     }
 
     void addConnection(Connection connection) {
@@ -152,7 +150,7 @@ final class Peer {
      * write tells which: a half-open {@code preferred} is reset or times out, and {@code other} then stays.
      */
     private void resolveDuplicate(Connection preferred, Connection other) {
-        preferred.writeMessages(Unpooled.wrappedBuffer(new byte[FrameCodec.HEADER_BYTES]));
+        preferred.writeMessages(List.of(new byte[FrameCodec.HEADER_BYTES]));
         loop.schedule(DUPLICATE_TIMEOUT_NANOS, () -> {
             if (preferred.equals(preferredConnection)) {
                 other.close();

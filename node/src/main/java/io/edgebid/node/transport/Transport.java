@@ -17,7 +17,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -32,6 +31,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +57,7 @@ public final class Transport implements Network {
     private final DialScheduler dialScheduler;
     private final DialScheduler blobDialScheduler;
     private final AddressCache addressCache;
+    private final TlsStream.Buffers buffers = new TlsStream.Buffers();
     private final Map<NodeId, Peer> peers = new HashMap<>();
     private final Map<NodeId, Peer> blobPeers = new HashMap<>();
     private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
@@ -111,7 +112,9 @@ public final class Transport implements Network {
             if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
                 incomingHandshakes.getFirst().close();
             }
-            incomingHandshakes.add(new Connection(this, channel, tls, null));
+            Connection connection = new Connection(this, channel, tls, null);
+            incomingHandshakes.add(connection);
+            connection.startHandshake();
         });
         // One accept per pass of the event loop bounds the handshake work that a frame can wait behind.
         listener.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1));
@@ -183,7 +186,7 @@ public final class Transport implements Network {
     }
 
     /** Returns the peer that a completed handshake names, if the current directory and authorities admit it. */
-    Peer authorizePeer(NodeId id, SslHandler handshake) throws SSLException, CertificateException {
+    Peer authorizePeer(NodeId id, SSLEngine handshake) throws SSLException, CertificateException {
         Peer peer = findPeer(id, PeerTls.isForBlobs(handshake));
         if (peer == null) {
             throw new CertificateException(id + " is not a peer in the directory");
@@ -202,6 +205,10 @@ public final class Transport implements Network {
                 emulator.deliverFrame(sender, received.frame(), received.sentNanos(), arrivalNanos, receiver);
             }
         });
+    }
+
+    TlsStream.Buffers getBuffers() {
+        return buffers;
     }
 
     long readClock() {
@@ -309,7 +316,7 @@ public final class Transport implements Network {
         var _ = connecting.addListener(_ -> loop.runTask(() -> {
             if (connecting.channel().isActive()) {
                 getDialScheduler(peer).onHandshakeStarted(peer);
-                new Connection(this, connecting.channel(), tls, peer);
+                new Connection(this, connecting.channel(), tls, peer).startHandshake();
             } else {
                 onDialFailed(peer);
             }

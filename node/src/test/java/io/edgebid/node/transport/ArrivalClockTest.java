@@ -35,6 +35,7 @@ class ArrivalClockTest {
                     loop.bindListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
                         ArrivalClock clock = new ArrivalClock(
                                 channel,
+                                new TlsStream.Buffers().getReadBuffer(),
                                 loop::nanoTime,
                                 () -> ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) + offsetNanos.get());
                         clock.enableTimestamps(channel);
