@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * caller supplies the clock and the randomness, commits each {@link Output}, and only then releases its messages.
  */
 public final class SiteController {
-    private static final long TICK_INTERVAL = Timing.fromMillis(100);
     /** A new leader first lets its workers report, or it would take all of their machines for unavailable. */
     private static final long WORKER_REPORT_DELAY = Timing.fromMillis(20);
 
@@ -219,7 +218,7 @@ public final class SiteController {
     }
 
     private void tick() {
-        context.schedule(TICK_INTERVAL, this::tick);
+        context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
         raiseFormat();
         components.supervisor.tick();
         endTransaction();

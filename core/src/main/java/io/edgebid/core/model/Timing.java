@@ -35,6 +35,9 @@ public final class Timing {
     /** Without news of a task for this long, its origin no longer says that it is ready. Twice the interval of renewals. */
     public static final long READINESS_TIMEOUT = fromMillis(2000);
 
+    /** A node's periodic work runs at multiples of this on its clock, so that it all shares one wake-up. */
+    public static final long TICK_INTERVAL = fromMillis(100);
+
     /** How long outcomes and ended tasks are kept: ten minutes on the fastest clock. */
     public static final long RETENTION = addDrift(fromMillis(600_000));
 
@@ -56,6 +59,12 @@ public final class Timing {
     /** Returns the longest round trip on this clock that is within {@code latencyLimitMs} in real time. */
     public static long fromLatencyLimit(double latencyLimitMs) {
         return fromMillis(latencyLimitMs * MIN_CLOCK_RATE);
+    }
+
+    /** Returns the time until the next multiple of {@link #TICK_INTERVAL}, other than one that is about to pass. */
+    public static long computeTickDelay(long nowNanos) {
+        long marginNanos = TICK_INTERVAL / 100;
+        return TICK_INTERVAL + marginNanos - Math.floorMod(nowNanos + marginNanos, TICK_INTERVAL);
     }
 
     public static long toMicros(long nanos) {

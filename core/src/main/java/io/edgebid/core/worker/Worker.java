@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the executions that the site's leader assigns to this node, and stops each when a lease that covers it ends. */
 public final class Worker {
-    public static final long STEP_INTERVAL = Timing.fromMillis(100);
+    public static final long STEP_INTERVAL = Timing.TICK_INTERVAL;
 
     /** A killed process keeps its slots until it is gone. A start waits for that rather than fail for lack of them: 2 s, in steps, so that a pause does not count. */
     private static final int KILL_TIMEOUT_STEP_COUNT = 20;

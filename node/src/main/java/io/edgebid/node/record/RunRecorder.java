@@ -1,5 +1,6 @@
 package io.edgebid.node.record;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.StopReason;
@@ -12,9 +13,6 @@ import java.util.function.LongUnaryOperator;
 
 /** Turns the events of one process lifetime into the lines of the run record. */
 public final class RunRecorder implements NodeObserver {
-    /** A killed process loses the message counts of at most this long. */
-    private static final long COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     private final String site;
     private final EventLoop loop;
     private final LongUnaryOperator nanosToMicros;
@@ -82,7 +80,8 @@ public final class RunRecorder implements NodeObserver {
     @Override
     public void onEnvelopeSent(boolean background, long nowNanos) {
         if (negotiationCount + backgroundCount == 0) {
-            loop.schedule(COUNT_INTERVAL_NANOS, this::writeMessageCounts);
+            // A killed process loses the counts of at most one tick.
+            loop.schedule(Timing.computeTickDelay(loop.nanoTime()), this::writeMessageCounts);
         }
         if (background) {
             backgroundCount++;

@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.leader.SchedulingDelay;
 import io.edgebid.node.platform.EventLoop;
 import io.microraft.RaftConfig;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives one MicroRaft node its executor, clock and timeouts. Its time is scaled, since it counts in whole seconds. */
 final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     static final long LEADER_TIMEOUT_NANOS = 300_000_000;
-    private static final long HEARTBEAT_PERIOD_NANOS = 100_000_000;
+    private static final long HEARTBEAT_PERIOD_NANOS = Timing.TICK_INTERVAL;
     private static final long ELECTION_TIMEOUT_NANOS = 100_000_000;
     private static final int TIME_SCALE = 10;
     /** A longer gap between tasks means that this process was stalled, which says nothing about its peers. */
@@ -92,14 +93,15 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         if (task instanceof RaftStateSummaryPublishTask) {
             return; // Nothing reads the periodic report.
         }
-        double factor = task instanceof HeartbeatTask ? 1 : schedulingDelay.getTimeoutFactor();
-        long delayNanos = (long) (factor * unit.toNanos(delay) / TIME_SCALE);
-        // Followers that joined together would otherwise detect a failure together and split the vote.
-        long jitterNanos = task instanceof HeartbeatTask ? random.nextLong(delayNanos / 5) : 0;
+        if (task instanceof HeartbeatTask) {
+            // Each node's ticks have their own phase, so followers seldom detect a failure together.
+            scheduleNanos(Timing.computeTickDelay(loop.nanoTime()), task);
+            return;
+        }
         if (task instanceof PreVoteTimeoutTask) {
             preVoteTimeout = task;
         }
-        scheduleNanos(delayNanos - jitterNanos, task);
+        scheduleNanos((long) (schedulingDelay.getTimeoutFactor() * unit.toNanos(delay) / TIME_SCALE), task);
     }
 
     void scheduleNanos(long delayNanos, Runnable task) {

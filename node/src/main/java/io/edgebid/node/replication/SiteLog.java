@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.core.model.Timing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -24,7 +25,6 @@ public final class SiteLog implements ReplicatedLog {
     public static final int MAX_ENTRY_BYTES = 256 * 1024;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteLog.class);
-    private static final long TICK_PERIOD_NANOS = 250_000_000;
     private static final long TRANSFER_TIMEOUT_NANOS = 400_000_000;
     private static final long WARNING_PERIOD_NANOS = 10_000_000_000L;
 
@@ -84,7 +84,8 @@ public final class SiteLog implements ReplicatedLog {
     private void scheduleTick() {
         if (!tickScheduled) {
             tickScheduled = true;
-            loop.schedule(TICK_PERIOD_NANOS, () -> {
+            // Every second tick of the node.
+            loop.schedule(Timing.TICK_INTERVAL + Timing.computeTickDelay(loop.nanoTime()), () -> {
                 tickScheduled = false;
                 runTick();
             });

@@ -387,8 +387,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (!stopped) {
             worker.step(loop.nanoTime());
             blobs.tick();
-            long dueNanos = loop.nanoTime() + Worker.STEP_INTERVAL;
-            loop.schedule(Worker.STEP_INTERVAL, () -> {
+            long nowNanos = loop.nanoTime();
+            long dueNanos = nowNanos + Timing.computeTickDelay(nowNanos);
+            loop.schedule(dueNanos - nowNanos, () -> {
                 schedulingDelay.addSample(dueNanos, loop.nanoTime());
                 stepWorker();
             });
