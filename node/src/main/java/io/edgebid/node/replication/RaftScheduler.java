@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives one MicroRaft node its executor, clock and timeouts. Its time is scaled, since it counts in whole seconds. */
 final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     static final long LEADER_TIMEOUT_NANOS = 300_000_000;
-    private static final long HEARTBEAT_PERIOD_NANOS = Timing.TICK_INTERVAL;
+    static final long HEARTBEAT_PERIOD_NANOS = Timing.TICK_INTERVAL;
     private static final long ELECTION_TIMEOUT_NANOS = 100_000_000;
     private static final int TIME_SCALE = 10;
     /** A longer gap between tasks means that this process was stalled, which says nothing about its peers. */

@@ -1,5 +1,8 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.core.model.Timing;
+import java.util.Map;
+import java.util.HashMap;
 import io.edgebid.node.proto.RaftPacket;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.microraft.RaftEndpoint;
@@ -17,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries one member's Raft messages, and corrects MicroRaft's handling of some. See journal/raft-library.md. */
 final class RaftTransport implements Transport {
+    /** An append this recent replaces a heartbeat, so a follower hears its leader at least every 1.5 periods. */
+    private static final long RECENT_APPEND_NANOS = RaftScheduler.HEARTBEAT_PERIOD_NANOS / 2;
+
     private final LocalNode local;
     private final RaftMember member;
+    private final Map<Integer, Long> appendNanosByNode = new HashMap<>();
     private long appendCount;
 
     RaftTransport(LocalNode local, RaftMember member) {
@@ -29,12 +36,15 @@ final class RaftTransport implements Transport {
     @Override
     public void send(@Nullable RaftEndpoint target, RaftMessage message) {
         // The target is null if a snapshot completes while no leader is known.
-        if (!(target instanceof Endpoint recipient) || member.isClosed() || isRedundant(message)) {
+        if (!(target instanceof Endpoint recipient) || member.isClosed() || isRedundant(recipient, message)) {
             return;
         }
         RaftPacket.Builder packet =
                 PacketCodec.encodeMessage(message, local.getLoop().nanoTime());
-        if (message instanceof AppendEntriesRequest) {
+        if (message instanceof AppendEntriesRequest request) {
+            if (request.getFlowControlSequenceNumber() != 0) {
+                appendNanosByNode.put(recipient.node(), local.getLoop().nanoTime());
+            }
             packet.setAppendSequence(++appendCount);
         } else if (message instanceof AppendEntriesSuccessResponse) {
             // MicroRaft does not flush entries that it already holds, and a snapshot is saved only once installed.
@@ -45,15 +55,19 @@ final class RaftTransport implements Transport {
         local.sendMessage(recipient, ReplicationMessage.newBuilder().setRaft(packet));
     }
 
-    private boolean isRedundant(RaftMessage message) {
+    private boolean isRedundant(Endpoint recipient, RaftMessage message) {
         return switch (message) {
             // With no sequence number it has only the commit index, which the next append or heartbeat also has.
             case AppendEntriesRequest request ->
                 request.getFlowControlSequenceNumber() == 0
-                        && !member.getScheduler().isHeartbeatRunning();
+                        && (!member.getScheduler().isHeartbeatRunning() || hasRecentAppend(recipient));
             case InstallSnapshotRequest request -> !request.isSenderLeader();
             default -> false;
         };
+    }
+
+    private boolean hasRecentAppend(Endpoint recipient) {
+        return local.getLoop().nanoTime() - appendNanosByNode.getOrDefault(recipient.node(), Timing.NEVER) < RECENT_APPEND_NANOS;
     }
 
     @Override
