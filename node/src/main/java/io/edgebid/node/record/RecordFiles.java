@@ -25,6 +25,14 @@ public final class RecordFiles implements RecordSink, Closeable {
     private final OutputStream ledgerChanges;
     private final OutputStream messageCounts;
 
+    /** Formats each line and discards it, for a warm-up. */
+    public RecordFiles() {
+        directory = Path.of("");
+        executions = OutputStream.nullOutputStream();
+        ledgerChanges = OutputStream.nullOutputStream();
+        messageCounts = OutputStream.nullOutputStream();
+    }
+
     public RecordFiles(Path directory, NodeId node, long startMicros) throws IOException {
         this.directory = directory;
         String site = node.site();

@@ -2,6 +2,8 @@ package io.edgebid.node.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.node.record.RunRecorder;
+import io.edgebid.node.record.RecordFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
@@ -55,11 +57,11 @@ final class ProtocolWarmUp implements EventLoop {
 
     private ProtocolWarmUp() {}
 
-    /** Returns the number of placements made. */
-    static int exerciseProtocol(NegotiationPolicy policy) {
+    /** Returns the number of placements made. {@code recorded} says whether the node will write a run record. */
+    static int exerciseProtocol(NegotiationPolicy policy, boolean recorded) {
         ProtocolWarmUp city = new ProtocolWarmUp();
         try (var _ = MDC.putCloseable(NodeServer.WARM_UP_LOG_KEY, "true")) {
-            city.startNodes(policy);
+            city.startNodes(policy, recorded);
         }
         JitWarmUp.repeatRounds(city::runRound);
         return city.placedCount;
@@ -97,7 +99,7 @@ final class ProtocolWarmUp implements EventLoop {
         events.schedule(delayNanos, task);
     }
 
-    private void startNodes(NegotiationPolicy policy) {
+    private void startNodes(NegotiationPolicy policy, boolean recorded) {
         Directory directory = new Directory(SITES);
         for (Site site : directory.getSites()) {
             for (int index : site.listNodes()) {
@@ -112,7 +114,7 @@ final class ProtocolWarmUp implements EventLoop {
                                 new NodeSettings(id, directory, policy),
                                 platform,
                                 new SimulatedExecutor(),
-                                new NodeObserver() {}));
+                                recorded ? new RunRecorder(site.id(), this, Timing::toMicros, new RecordFiles()) : new NodeObserver() {}));
             }
         }
         nodes.values().forEach(Node::start);
