@@ -1,14 +1,13 @@
 package io.edgebid.node.record;
 
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.record.ExecutionLine.Event;
 import io.edgebid.node.record.ExecutionLine.Reason;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /** Turns the events of one process lifetime into the lines of the run record. */

@@ -1,7 +1,7 @@
 package io.edgebid.node.replication;
 
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.leader.SchedulingDelay;
+import io.edgebid.core.model.Timing;
 import io.edgebid.node.platform.EventLoop;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;

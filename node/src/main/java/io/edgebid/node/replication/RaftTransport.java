@@ -1,8 +1,6 @@
 package io.edgebid.node.replication;
 
 import io.edgebid.core.model.Timing;
-import java.util.Map;
-import java.util.HashMap;
 import io.edgebid.node.proto.RaftPacket;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.microraft.RaftEndpoint;
@@ -16,6 +14,8 @@ import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one member's Raft messages, and corrects MicroRaft's handling of some. See journal/raft-library.md. */
@@ -67,7 +67,8 @@ final class RaftTransport implements Transport {
     }
 
     private boolean hasRecentAppend(Endpoint recipient) {
-        return local.getLoop().nanoTime() - appendNanosByNode.getOrDefault(recipient.node(), Timing.NEVER) < RECENT_APPEND_NANOS;
+        return local.getLoop().nanoTime() - appendNanosByNode.getOrDefault(recipient.node(), Timing.NEVER)
+                < RECENT_APPEND_NANOS;
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.edgebid.node.replication;
 
-import io.edgebid.core.model.Timing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.proto.PeerStatus;

@@ -133,7 +133,8 @@ public final class NodeServer {
     }
 
     public void start() {
-        var _ = ProtocolWarmUp.exerciseProtocol(config.settings().policy(), config.declared().recordDirectory() != null);
+        var _ = ProtocolWarmUp.exerciseProtocol(
+                config.settings().policy(), config.declared().recordDirectory() != null);
         Runtime runtime = Runtime.getRuntime();
         new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                 .start();

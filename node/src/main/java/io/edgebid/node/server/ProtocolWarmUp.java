@@ -2,8 +2,6 @@ package io.edgebid.node.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.edgebid.node.record.RunRecorder;
-import io.edgebid.node.record.RecordFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
@@ -23,6 +21,8 @@ import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
+import io.edgebid.node.record.RecordFiles;
+import io.edgebid.node.record.RunRecorder;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.storage.MemoryDisk;
@@ -114,7 +114,9 @@ final class ProtocolWarmUp implements EventLoop {
                                 new NodeSettings(id, directory, policy),
                                 platform,
                                 new SimulatedExecutor(),
-                                recorded ? new RunRecorder(site.id(), this, Timing::toMicros, new RecordFiles()) : new NodeObserver() {}));
+                                recorded
+                                        ? new RunRecorder(site.id(), this, Timing::toMicros, new RecordFiles())
+                                        : new NodeObserver() {}));
             }
         }
         nodes.values().forEach(Node::start);

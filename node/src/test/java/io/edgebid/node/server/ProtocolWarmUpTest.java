@@ -11,6 +11,7 @@ class ProtocolWarmUpTest {
     void placesEverySubmissionAndSomeOffloads() {
         int submissionCount = JitWarmUp.ROUND_COUNT * 3;
 
-        assertThat(ProtocolWarmUp.exerciseProtocol(NegotiationPolicy.DEFAULT, /* recorded= */ true)).isGreaterThan(submissionCount);
+        assertThat(ProtocolWarmUp.exerciseProtocol(NegotiationPolicy.DEFAULT, /* recorded= */ true))
+                .isGreaterThan(submissionCount);
     }
 }
