@@ -8,6 +8,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Selecting bidders within a radius](selection.md)
 - [Admission control and overload](admission-control.md)
 - [Handover](handover.md)
+- [Stops that take seconds](long-stops.md)
 - [Moves that no client names](self-management.md)
 - [Site leases and witnesses](site-leases.md)
 - [The process executor](process-executor.md)
