@@ -84,4 +84,5 @@ The deadlines are now derived from the 2 s by named budgets, and the last answer
 
 With every confirm lost for 120 s, a healthy task was stopped for its owed move and resumed 31 times. The task's record now counts resumptions in a row, so the
 delay survives a failover. The first retry is immediate, since one lost winner is the usual case, and later ones wait 4, 16 and 64 s. The test allows 5 restarts.
-The count covers drains and latency moves too. After such a fault has ended, the move can wait up to 64 s.
+The count covers drains and latency moves too. After such a fault has ended, the move can wait up to 64 s. In 1 of 4,000 seeds that outlasted the run, which was reported as a dropped move.
+No backoff can both spare the task and retry within a fixed time, so such a run now lasts 70 s longer. The checker's rule is unchanged.

@@ -10,13 +10,17 @@ import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_SITE_WITHIN_
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_TASK_BUSY;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_RUNNING;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainView;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -25,6 +29,7 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +59,25 @@ class LongStopTest extends AbstractLongStopTest {
         startTaskAtOrigin(stopMillis);
 
         assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+    }
+
+    /** A busy origin reaches a request late, which says nothing about its stop. */
+    @Test
+    void quickStopOfAnOldRequestIsNotPrepared() {
+        startTaskAtOrigin(250);
+        CityFixture.FrameCapture prepares = city.recordFrames(hasMessage(SiteMessage::hasPrepare));
+        CompletableFuture<ClientReply> reply = new CompletableFuture<>();
+
+        city.getLeader(ORIGIN)
+                .sendRequest(
+                        ClientRequest.newBuilder()
+                                .setOffloadTaskId(TASK)
+                                .setAgeNanos(Timing.fromMillis(950))
+                                .build(),
+                        reply::complete);
+
+        assertPlaced(city.awaitAnswer(reply), HOST);
+        assertThat(prepares.listFrames()).isEmpty();
     }
 
     /** One origin may hold only half of a site's free capacity, so the first winners must not keep theirs as holds. */

@@ -106,12 +106,18 @@ public record RandomRun(
                 });
         SettlingCheck settling = new SettlingCheck(city, maxStopNanos);
         city.addListener(settling);
+        MoveBackoff backoff = new MoveBackoff();
+        city.addListener(backoff);
         city.addListener(new WithdrawalCheck(failures::add));
         List<HistoryLine> history = new ArrayList<>();
         try {
             city.runUntilReady();
             history.addAll(replay.replayScenario(scenario));
             history.addAll(faults.getHistory());
+            long extensionNanos = backoff.computeExtensionNanos();
+            if (extensionNanos > 0) {
+                city.getEvents().advanceTime(extensionNanos);
+            }
             if (maxStopNanos > QUICK_STOP_NANOS) {
                 failures.addAll(settling.runUntilSettled(history));
             }
