@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /** Copies blobs from other nodes to this node's disk, a few at a time, from whichever source answers. */
 final class BlobFetcher {
-    /** Each needs its blob's size in memory. */
+    /** Each needs a buffer of up to 1 MiB. */
     private static final int MAX_ACTIVE_COUNT = 16;
     /** A further fetch fails at once. */
     private static final int MAX_WAITING_COUNT = 4096;
@@ -68,17 +68,19 @@ final class BlobFetcher {
     private final EventLoop loop;
     private final FrameSender sender;
     private final LocalBlobs blobs;
+    private final BufferPool buffers;
     private final Map<BlobReference, Fetch> fetches = new HashMap<>();
     private final List<Fetch> activeFetches = new ArrayList<>();
     private final Queue<Fetch> waitingFetches = new ArrayDeque<>();
     private final Map<NodeId, Long> timeoutNanosBySource = new HashMap<>();
     private long requestCount;
 
-    BlobFetcher(NodeId self, EventLoop loop, FrameSender sender, LocalBlobs blobs) {
+    BlobFetcher(NodeId self, EventLoop loop, FrameSender sender, LocalBlobs blobs, BufferPool buffers) {
         this.self = self;
         this.loop = loop;
         this.sender = sender;
         this.blobs = blobs;
+        this.buffers = buffers;
     }
 
     /** Runs {@code onEnded} once, perhaps inside this call, unless a later call for this blob and caller replaces it. */
@@ -137,7 +139,10 @@ final class BlobFetcher {
             return;
         }
         if (BlobFiles.hasChecksum(blob, fetch.data)) {
-            blobs.storeBlob(blob, UnsafeByteOperations.unsafeWrap(fetch.data), () -> endFetch(fetch, Result.STORED));
+            blobs.storeBlob(
+                    blob,
+                    UnsafeByteOperations.unsafeWrap(fetch.data, 0, blob.getSize()),
+                    () -> endFetch(fetch, Result.STORED));
         } else {
             endFetch(fetch, Result.UNREACHABLE);
         }
@@ -183,7 +188,7 @@ final class BlobFetcher {
         while (activeFetches.size() < MAX_ACTIVE_COUNT && !waitingFetches.isEmpty()) {
             Fetch fetch = waitingFetches.remove();
             activeFetches.add(fetch);
-            fetch.data = new byte[fetch.blob.getSize()];
+            fetch.data = buffers.takeBuffer(fetch.blob.getSize());
             fetch.missingChunks = Chunks.maskAll(fetch.blob);
             requestChunks(fetch);
         }
@@ -207,6 +212,7 @@ final class BlobFetcher {
         fetch.missingChunks = 0;
         fetches.remove(fetch.blob);
         activeFetches.remove(fetch);
+        buffers.releaseBuffer(fetch.data);
         // Sources that were added after the last one answered have not been asked.
         Result finalResult = result == Result.ABSENT && !fetch.sources.isEmpty() ? Result.UNREACHABLE : result;
         fetch.callbacks.values().forEach(callback -> callback.accept(finalResult));

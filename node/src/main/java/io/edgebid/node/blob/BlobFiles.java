@@ -1,19 +1,19 @@
 package io.edgebid.node.blob;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.edgebid.api.Sha256;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,23 +25,24 @@ record BlobFiles(Disk disk) {
             Pattern.compile("blob-([0-9a-f]{64})-([0-9a-f]{8})-([0-9]{1,7})(\\.tmp)?");
 
     static BlobReference computeReference(ByteString data) {
-        byte[] bytes = data.toByteArray();
+        MessageDigest digest = Sha256.createDigest();
+        CRC32C checksum = new CRC32C();
+        for (ByteBuffer part : data.asReadOnlyByteBufferList()) {
+            digest.update(part.duplicate());
+            checksum.update(part);
+        }
         return BlobReference.newBuilder()
-                .setSha256(ByteString.copyFrom(Sha256.createDigest().digest(bytes)))
-                .setSize(bytes.length)
-                .setCrc32C(computeChecksum(bytes))
+                .setSha256(ByteString.copyFrom(digest.digest()))
+                .setSize(data.size())
+                .setCrc32C((int) checksum.getValue())
                 .build();
     }
 
-    /** Takes a hundredth of the time of a digest, which the C1 compiler does not accelerate (journal/large-checkpoints.md). */
+    /** Checks the start of {@code bytes}. Takes a hundredth of the time of a digest, which the C1 compiler does not accelerate (journal/large-checkpoints.md). */
     static boolean hasChecksum(BlobReference blob, byte[] bytes) {
-        return bytes.length == blob.getSize() && computeChecksum(bytes) == blob.getCrc32C();
-    }
-
-    private static int computeChecksum(byte[] bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
+        checksum.update(bytes, 0, blob.getSize());
+        return (int) checksum.getValue() == blob.getCrc32C();
     }
 
     /** Deletes what an earlier process left unfinished, and returns the blobs, all of which are then durable. */
@@ -73,11 +74,15 @@ record BlobFiles(Disk disk) {
     }
 
     /** A file gets its name only once it is durable, so a name is proof of a copy. */
-    void writeBlob(BlobReference blob, byte[] bytes) {
+    void writeBlob(BlobReference blob, ByteString data) {
         String name = formatName(blob);
         try {
             try (Disk.File file = disk.openFile(name + TEMPORARY_SUFFIX)) {
-                file.write(0, bytes);
+                long offset = 0;
+                for (ByteBuffer part : data.asReadOnlyByteBufferList()) {
+                    file.write(offset, part);
+                    offset += part.remaining();
+                }
                 file.sync();
             }
             disk.renameFile(name + TEMPORARY_SUFFIX, name);
@@ -87,21 +92,19 @@ record BlobFiles(Disk disk) {
         }
     }
 
-    /** Returns null, and deletes the file, if it does not have the content that its name states. */
-    @Nullable
-    ByteString readBlob(BlobReference blob) {
+    /** Returns false, and deletes the file, if it does not have the content that its name states. */
+    boolean readBlob(BlobReference blob, byte[] buffer) {
         String name = formatName(blob);
         try (Disk.File file = disk.openFile(name)) {
-            byte[] bytes = file.readAll();
-            if (hasChecksum(blob, bytes)) {
-                return UnsafeByteOperations.unsafeWrap(bytes);
+            if (file.readInto(buffer) >= blob.getSize() && hasChecksum(blob, buffer)) {
+                return true;
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + name + " in " + disk, e);
         }
         LOG.warn("deleting {} in {}: its content does not match its checksum", name, disk);
         deleteBlob(blob);
-        return null;
+        return false;
     }
 
     /** Not synced: a file that a power loss brings back is deleted again. */

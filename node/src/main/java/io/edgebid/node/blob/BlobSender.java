@@ -29,22 +29,24 @@ final class BlobSender {
         int chunks;
         boolean reading;
 
-        @Nullable
-        ByteString data;
+        /** Set once it has been read. */
+        byte @Nullable [] data;
     }
 
     private final EventLoop loop;
     private final FrameSender sender;
     private final LocalBlobs blobs;
+    private final BufferPool buffers;
     private final DoubleSupplier rateMbps;
     private final SequencedMap<Key, Upload> uploads = new LinkedHashMap<>();
     private long nextSendNanos;
     private boolean wakeScheduled;
 
-    BlobSender(EventLoop loop, FrameSender sender, LocalBlobs blobs, DoubleSupplier rateMbps) {
+    BlobSender(EventLoop loop, FrameSender sender, LocalBlobs blobs, BufferPool buffers, DoubleSupplier rateMbps) {
         this.loop = loop;
         this.sender = sender;
         this.blobs = blobs;
+        this.buffers = buffers;
         this.rateMbps = rateMbps;
     }
 
@@ -65,13 +67,16 @@ final class BlobSender {
         while (!uploads.isEmpty() && nextSendNanos <= nowNanos) {
             Map.Entry<Key, Upload> oldest = uploads.firstEntry();
             Upload upload = oldest.getValue();
-            if (upload.chunks == 0) {
-                uploads.remove(oldest.getKey());
-            } else if (upload.data != null) {
+            if (upload.data == null) {
+                break;
+            }
+            if (upload.chunks != 0) {
                 sendChunk(oldest.getKey(), upload.data, Integer.numberOfTrailingZeros(upload.chunks));
                 upload.chunks &= upload.chunks - 1;
-            } else {
-                break;
+            }
+            if (upload.chunks == 0) {
+                uploads.remove(oldest.getKey());
+                buffers.releaseBuffer(upload.data);
             }
         }
         uploads.entrySet().stream()
@@ -91,9 +96,12 @@ final class BlobSender {
             return;
         }
         upload.reading = true;
-        blobs.readBlob(key.blob(), data -> {
-            upload.data = data;
-            if (data == null) {
+        byte[] buffer = buffers.takeBuffer(key.blob().getSize());
+        blobs.readBlob(key.blob(), buffer, found -> {
+            if (found) {
+                upload.data = buffer;
+            } else {
+                buffers.releaseBuffer(buffer);
                 uploads.remove(key, upload);
                 sendPresence(key, false);
             }
@@ -101,11 +109,12 @@ final class BlobSender {
         });
     }
 
-    private void sendChunk(Key key, ByteString data, int index) {
+    private void sendChunk(Key key, byte[] data, int index) {
         int offset = index * Chunks.CHUNK_BYTES;
         int size = Chunks.getSize(key.blob(), index);
         nextSendNanos += (long) (size * 8_000.0 / rateMbps.getAsDouble());
-        BlobChunk.Builder chunk = BlobChunk.newBuilder().setIndex(index).setData(data.substring(offset, offset + size));
+        BlobChunk.Builder chunk =
+                BlobChunk.newBuilder().setIndex(index).setData(ByteString.copyFrom(data, offset, size));
         sender.send(
                 key.receiver(),
                 Chunks.toFrame(key.blob(), BlobTransfer.newBuilder().setChunk(chunk)));

@@ -53,6 +53,7 @@ public final class BlobService implements BlobStore {
     private final FrameSender sender;
     private final Owner owner;
     private final LocalBlobs blobs;
+    private final BufferPool buffers = new BufferPool();
     private final BlobFetcher fetcher;
     private final BlobRepairer repairer;
     private final BlobSender inSiteSender;
@@ -66,7 +67,7 @@ public final class BlobService implements BlobStore {
         this.sender = sender;
         this.owner = owner;
         this.blobs = new LocalBlobs(loop, disk);
-        this.fetcher = new BlobFetcher(self, loop, sender, blobs);
+        this.fetcher = new BlobFetcher(self, loop, sender, blobs, buffers);
         this.repairer = new BlobRepairer(
                 loop,
                 blobs,
@@ -74,10 +75,14 @@ public final class BlobService implements BlobStore {
                 () -> toNodeIds(self.site(), owner.listVoters()),
                 () -> toNodeIds(self.site(), owner.listNodes(self.site())),
                 blob -> owner.sendToLeader(BlobReport.newBuilder().setLost(blob)));
-        this.inSiteSender = new BlobSender(loop, sender, blobs, () -> IN_SITE_RATE_MBPS);
+        this.inSiteSender = new BlobSender(loop, sender, blobs, buffers, () -> IN_SITE_RATE_MBPS);
         // Other sites spread their requests over the voters.
         this.crossSiteSender = new BlobSender(
-                loop, sender, blobs, () -> (double) owner.getSite().resolveCheckpointRateMbps() / Site.VOTER_COUNT);
+                loop,
+                sender,
+                blobs,
+                buffers,
+                () -> (double) owner.getSite().resolveCheckpointRateMbps() / Site.VOTER_COUNT);
     }
 
     /** Reads the names of the stored blobs, which blocks. */
@@ -98,6 +103,7 @@ public final class BlobService implements BlobStore {
         long nowNanos = loop.nanoTime();
         if (nowNanos - scanNanos >= SCAN_INTERVAL) {
             scanNanos = nowNanos;
+            buffers.trimPool();
             repairer.repairBlobs(owner.viewLedgerBlobs());
             if (!blobs.isEmpty()) {
                 requestDeletion(nowNanos);
@@ -165,7 +171,6 @@ public final class BlobService implements BlobStore {
     /** Only the leader knows that no record is about to name a blob. This node's own log, and so its backup, may lag. */
     private void requestDeletion(long nowNanos) {
         owner.listWorkerBlobs().forEach(blobs::touchBlob);
-        blobs.trimCache();
         List<BlobReference> unused = blobs.listUnusedSince(nowNanos - UNUSED_RETENTION, MAX_DELETION_COUNT);
         if (!unused.isEmpty()) {
             deletionRequestNanos = nowNanos;

@@ -1,6 +1,7 @@
 package io.edgebid.node.blob;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
@@ -9,33 +10,29 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The blobs on this node's disk. Hashing and file operations run beside the event loop. */
+/**
+ * The blobs on this node's disk. Hashing and file operations run beside the event loop. Only the operating system caches
+ * them, since a cache on the heap turns each into garbage of the old generation (journal/large-checkpoints.md).
+ */
 final class LocalBlobs {
     /** Leaves a background thread to the log's snapshots. */
     private static final int MAX_JOB_COUNT = 3;
-    /** Most reads follow the write at once, and then need no disk. */
-    private static final int MAX_CACHED_BYTES = 32 << 20;
 
     private final EventLoop loop;
     private final BlobFiles files;
     /** The durable blobs, each with the time of its last use. */
     private final Map<BlobReference, Long> useNanosByBlob = new LinkedHashMap<>();
 
-    private final SequencedMap<BlobReference, ByteString> cache = new LinkedHashMap<>();
     /** For each blob whose file is in use, the operations that wait for it. */
     private final Map<BlobReference, Queue<Runnable>> waitingOperations = new HashMap<>();
 
     private final Queue<Runnable> waitingJobs = new ArrayDeque<>();
     private int jobCount;
-    private int cachedBytes;
-    private boolean cacheGrew;
 
     LocalBlobs(EventLoop loop, Disk disk) {
         this.loop = loop;
@@ -77,7 +74,6 @@ final class LocalBlobs {
     void storeBlob(BlobReference blob, ByteString data, Runnable onStored) {
         Consumer<BlobReference> finish = _ -> {
             useNanosByBlob.put(blob, loop.nanoTime());
-            cacheBlob(blob, data);
             unlockFile(blob);
             onStored.run();
         };
@@ -87,7 +83,7 @@ final class LocalBlobs {
             } else {
                 runJob(
                         () -> {
-                            files.writeBlob(blob, data.toByteArray());
+                            files.writeBlob(blob, data);
                             return blob;
                         },
                         finish);
@@ -95,32 +91,39 @@ final class LocalBlobs {
         });
     }
 
-    /** Reads the blob as {@link #readBlob} does, and also passes null, and deletes it, if it does not have its digest. */
+    /** Passes null to {@code onRead} if the blob is absent, or does not have its digest and is therefore deleted. */
     void readVerifiedBlob(BlobReference blob, Consumer<@Nullable ByteString> onRead) {
+        if (!containsBlob(blob)) {
+            loop.execute(() -> onRead.accept(null));
+            return;
+        }
+        byte[] buffer = new byte[blob.getSize()];
+        ByteString data = UnsafeByteOperations.unsafeWrap(buffer);
         readBlob(
                 blob,
-                data -> runJob(
-                        () -> data != null && BlobFiles.computeReference(data).equals(blob), verified -> {
-                            if (!verified && data != null) {
-                                deleteIfUnusedSince(blob, loop.nanoTime() + 1);
-                            }
-                            onRead.accept(verified ? data : null);
-                        }));
+                buffer,
+                found -> runJob(() -> found && BlobFiles.computeReference(data).equals(blob), verified -> {
+                    if (found && !verified) {
+                        deleteIfUnusedSince(blob, loop.nanoTime() + 1);
+                    }
+                    onRead.accept(verified ? data : null);
+                }));
     }
 
-    /** Passes null to {@code onRead} if the blob is absent or corrupt. */
-    void readBlob(BlobReference blob, Consumer<@Nullable ByteString> onRead) {
+    /** Fills the start of {@code buffer}. Passes false to {@code onRead} if the blob is absent or corrupt. */
+    void readBlob(BlobReference blob, byte[] buffer, Consumer<Boolean> onRead) {
         lockFile(blob, () -> {
-            ByteString cached = cache.get(blob);
-            if (!touchBlob(blob) || cached != null) {
+            if (!touchBlob(blob)) {
                 unlockFile(blob);
-                loop.execute(() -> onRead.accept(cached));
+                loop.execute(() -> onRead.accept(false));
                 return;
             }
-            runJob(() -> Optional.ofNullable(files.readBlob(blob)), data -> {
-                data.ifPresentOrElse(bytes -> cacheBlob(blob, bytes), () -> useNanosByBlob.remove(blob));
+            runJob(() -> files.readBlob(blob, buffer), found -> {
+                if (!found) {
+                    useNanosByBlob.remove(blob);
+                }
                 unlockFile(blob);
-                onRead.accept(data.orElse(null));
+                onRead.accept(found);
             });
         });
     }
@@ -133,7 +136,6 @@ final class LocalBlobs {
                 return;
             }
             useNanosByBlob.remove(blob);
-            evictBlob(blob);
             runJob(
                     () -> {
                         files.deleteBlob(blob);
@@ -141,31 +143,6 @@ final class LocalBlobs {
                     },
                     this::unlockFile);
         });
-    }
-
-    /** Frees the cache if nothing has entered it since the previous call. */
-    void trimCache() {
-        if (!cacheGrew) {
-            cache.clear();
-            cachedBytes = 0;
-        }
-        cacheGrew = false;
-    }
-
-    private void cacheBlob(BlobReference blob, ByteString data) {
-        if (cache.putIfAbsent(blob, data) == null) {
-            cachedBytes += blob.getSize();
-            cacheGrew = true;
-        }
-        while (cachedBytes > MAX_CACHED_BYTES) {
-            evictBlob(cache.firstEntry().getKey());
-        }
-    }
-
-    private void evictBlob(BlobReference blob) {
-        if (cache.remove(blob) != null) {
-            cachedBytes -= blob.getSize();
-        }
     }
 
     /** Runs {@code operation} once no other uses the blob's file. It must end with {@link #unlockFile}. */

@@ -1,6 +1,7 @@
 package io.edgebid.node.platform;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -27,6 +28,12 @@ public interface Disk {
 
         /** Writes all of {@code data}, extending the file if needed. {@code offset} is at most the file's size. */
         void write(long offset, byte[] data) throws IOException;
+
+        /** Fills the start of {@code buffer} from the start of the file, and returns the number of bytes. */
+        int readInto(byte[] buffer) throws IOException;
+
+        /** Writes the remaining bytes of {@code data} as {@link #write(long, byte[])} does. */
+        void write(long offset, ByteBuffer data) throws IOException;
 
         void truncate(long size) throws IOException;
 

@@ -85,20 +85,33 @@ public final class FileDisk implements Disk {
         @Override
         public byte[] readAll() throws IOException {
             byte[] data = new byte[Math.toIntExact(channel.size())];
-            for (int offset = 0; offset < data.length; ) {
-                int byteCount = channel.read(sliceBuffer(data, offset), offset);
-                if (byteCount < 0) {
-                    throw new EOFException("file of " + data.length + " bytes ended at offset " + offset);
-                }
-                offset += byteCount;
+            int byteCount = readInto(data);
+            if (byteCount < data.length) {
+                throw new EOFException("file of " + data.length + " bytes ended at offset " + byteCount);
             }
             return data;
         }
 
         @Override
         public void write(long offset, byte[] data) throws IOException {
-            for (int writtenCount = 0; writtenCount < data.length; ) {
-                writtenCount += channel.write(sliceBuffer(data, writtenCount), offset + writtenCount);
+            write(offset, ByteBuffer.wrap(data));
+        }
+
+        @Override
+        public int readInto(byte[] buffer) throws IOException {
+            int offset = 0;
+            for (int byteCount = 0; byteCount >= 0 && offset < buffer.length; offset += Math.max(0, byteCount)) {
+                byteCount = channel.read(sliceBuffer(buffer, offset), offset);
+            }
+            return offset;
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer data) throws IOException {
+            for (int writtenCount = 0; writtenCount < data.remaining(); ) {
+                int length = Math.min(data.remaining() - writtenCount, MAX_TRANSFER_BYTES);
+                writtenCount +=
+                        channel.write(data.slice(data.position() + writtenCount, length), offset + writtenCount);
             }
         }
 

@@ -3,6 +3,7 @@ package io.edgebid.node.storage;
 import com.google.protobuf.ByteString;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -192,6 +193,20 @@ public final class MemoryDisk implements Disk {
                 inode.beginChange(start, data.length, Math.max(inode.content.length, start + data.length));
                 System.arraycopy(data, 0, inode.content, start, data.length);
             });
+        }
+
+        @Override
+        public int readInto(byte[] buffer) {
+            int length = Math.min(buffer.length, inode.content.length);
+            System.arraycopy(inode.content, 0, buffer, 0, length);
+            return length;
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer data) throws IOException {
+            byte[] bytes = new byte[data.remaining()];
+            data.get(data.position(), bytes);
+            write(offset, bytes);
         }
 
         @Override
