@@ -1,0 +1,102 @@
+package io.edgebid.client;
+
+import static io.edgebid.client.SiteClientTest.PLACED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.api.NodeHealth;
+import io.edgebid.api.Outcome;
+import io.edgebid.client.Http2StubNode.Exchange;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class Http2SessionTest {
+    private static final NodeHealth HEALTH = new NodeHealth(true, true, true, null);
+
+    @AutoClose
+    private final Http2StubNode first = new Http2StubNode();
+
+    @AutoClose
+    private final Http2StubNode second = new Http2StubNode();
+
+    @AutoClose
+    private final ClientTransport transport = new ClientTransport(1);
+
+    @Test
+    void queuesRequestsBeyondTheStreamLimitOnOneConnection() throws InterruptedException {
+        SiteClient client = createClient(first);
+        Channel connection = openConnection(client);
+
+        var answers = IntStream.range(0, 250).mapToObj(_ -> client.getHealth()).toList();
+
+        for (int count = 0; count < answers.size(); count++) {
+            assertThat(first.takeRequest().sendResponse(HEALTH).getConnection()).isSameAs(connection);
+        }
+        assertThat(answers).map(CompletableFuture::join).containsOnly(HEALTH);
+    }
+
+    @Test
+    void repeatsRequestOnNewConnectionAfterReusedConnectionCloses() throws InterruptedException {
+        SiteClient client = createClient(first);
+        Channel connection = openConnection(client);
+
+        var health = client.getHealth();
+        var _ = first.takeRequest().getConnection().close();
+
+        assertThat(first.takeRequest().sendResponse(HEALTH).getConnection()).isNotSameAs(connection);
+        assertThat(health.join()).isEqualTo(HEALTH);
+    }
+
+    @Test
+    void replacesASilentConnection() throws InterruptedException {
+        SiteClient client = createClient(first);
+        Channel connection = openConnection(client);
+        Http2StubNode.silenceConnection(connection);
+
+        assertThat(client.offloadTask("a").join().outcome()).isEqualTo(Outcome.UNKNOWN);
+        connection.closeFuture().await();
+
+        assertThat(openConnection(client)).isNotSameAs(connection);
+    }
+
+    @Test
+    void asksAnotherNodeForTheLeaderWhenAPingIsUnanswered() throws InterruptedException {
+        SiteClient client = createClient(first, second);
+        // Each call measures the round trip until a ping has been answered.
+        Channel connection = null;
+        for (int count = 0; count < 2; count++) {
+            var answer = client.offloadTask("a");
+            connection = first.takeRequest().sendResponse(PLACED).getConnection();
+            answer.join();
+        }
+        Http2StubNode.silenceConnection(connection);
+
+        var answer = client.offloadTask("b", "key");
+        List<Exchange> requests = List.of(
+                second.takeRequest().sendResponse(PLACED), second.takeRequest().sendResponse(PLACED));
+
+        assertThat(requests)
+                .map(request -> request.headers().path().toString())
+                .containsExactlyInAnyOrder("/v1/site", "/v1/tasks/b/offload");
+        assertThat(answer.join()).isEqualTo(PLACED);
+    }
+
+    private Channel openConnection(SiteClient client) throws InterruptedException {
+        var health = client.getHealth();
+        Channel connection = first.takeRequest().sendResponse(HEALTH).getConnection();
+        health.join();
+        return connection;
+    }
+
+    private SiteClient createClient(Http2StubNode... nodes) {
+        return new SiteClient(
+                transport,
+                new SiteAccess(null, Stream.of(nodes).map(Http2StubNode::getUrl).toList(), "secret", null));
+    }
+}
