@@ -23,6 +23,9 @@ One file for each key decision: the problem, the options with their numbers, and
 - [JVM flags and the launcher](jvm-flags.md)
 - [The HTTP server in a cold JVM](http-server.md)
 - [The client's HTTP library and failover](http-client.md)
+- [One connection for a burst](multiplexing.md)
+- [A burst from a new JVM](cold-client.md)
+- [Telling a silent node from a slow answer](client-failover.md)
 - [Judging a run from its record](checker.md)
 - [Checking moves that nobody requested](policy-checks.md)
 - [The simulator](simulator.md)

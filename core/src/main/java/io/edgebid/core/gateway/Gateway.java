@@ -23,7 +23,7 @@ public final class Gateway {
     /** How often {@link #tick} must be called while {@link #hasOpenCalls} is true. */
     public static final long TICK_INTERVAL = Timing.fromMillis(25);
 
-    /** For each class. A connection has one open call, so in practice only the offloads of sheds reach it. */
+    /** For each class. */
     private static final int MAX_OPEN_CALL_COUNT = 20_000;
 
     private static final long RESEND_INTERVAL = Timing.fromMillis(400);
