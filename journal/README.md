@@ -58,7 +58,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Stored answers and ended tasks](retained-rows.md)
 - [Peers of another release](rolling-upgrades.md)
 - [Snapshot positions and MicroRaft's ring buffer](snapshot-positions.md)
-- [Moving failing tasks, and quarantine](task-health.md)
+- [Failing tasks: penalties and quarantine](task-health.md)
 - [Task ids in paths](task-ids-in-paths.md)
 - [Task isolation](task-isolation.md)
 - [An allow-list for tasks](task-allow-list.md)

@@ -98,7 +98,7 @@ public record Demand(
                                 ? spec
                                 : spec.toBuilder().clearParameters().build())
                 .setRunning(sourceSite != null)
-                .setLastResort(targetSite != null)
+                .setLastResort(targetSite != null && cause != MoveCause.MOVE_CAUSE_RETURN)
                 .setCause(cause);
         if (failures != null) {
             announcement.setFailures(failures);

@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.health.FailureHistories;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.model.Resources;
@@ -75,8 +76,9 @@ public final class ReturnPlanner {
     }
 
     private boolean canReturn(TaskRecord task, Resources room) {
-        // The origin's other machines may be broken like those on which the task has just failed.
-        return task.getFailures().getLocationsCount() == 0
+        // After failures on two machines of the origin, its others may be broken alike.
+        return !task.getFailures().getWidespread()
+                && !FailureHistories.suspectsSite(task.getFailures(), context.getSiteId())
                 && Resources.computeNetOfForwarding(task.getSpec()).fitsIn(room)
                 && planner.findObstacle(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }

@@ -198,6 +198,19 @@ class HealthTest extends AbstractProtocolTest {
     }
 
     @Test
+    void taskReturnsToAnotherMachineOfASiteAtWhichItFailedOnOne() {
+        startCityWithReturns();
+        injectFault(ORIGIN, (assignment, _) -> assignment.getMachine() == BAD_MACHINE);
+        submitAndWait(TASK, BAD_MACHINE);
+
+        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        city.advanceMillis(5000);
+
+        assertRunningAt(TASK, ORIGIN);
+        assertThat(city.listExecutions(TASK)).hasSize(5);
+    }
+
+    @Test
     void overloadedHostDoesNotShedATaskToWhereItFailed() {
         city = CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 1, new SitePolicy(null, null, null, null, null, 1.0, null)))
