@@ -108,6 +108,7 @@ public final class NodeServer {
                 random,
                 fatalErrorHandler,
                 new RecoverableErrorLog(loop));
+        DiskWarmUp.exerciseLog(platform.disk());
         transport.restoreAddresses(platform.disk());
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));
