@@ -108,7 +108,11 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
     private Path recordTrainingRun(Path directory) throws IOException, InterruptedException {
         // Relative to each node's own directory.
         String recordingName = "recording.aotconf";
-        NodeJvm recordingJvm = new NodeJvm(TrainingMain.class.getName(), jvm.extraOptions()).withOptions("-D" + TrainingMain.MAIN_CLASS_PROPERTY + "=" + jvm.mainClass(), "-XX:AOTMode=record", "-XX:AOTConfiguration=" + recordingName);
+        NodeJvm recordingJvm = new NodeJvm(TrainingMain.class.getName(), jvm.extraOptions())
+                .withOptions(
+                        "-D" + TrainingMain.MAIN_CLASS_PROPERTY + "=" + jvm.mainClass(),
+                        "-XX:AOTMode=record",
+                        "-XX:AOTConfiguration=" + recordingName);
         Scenario scenario = TrainingScenario.create();
         ClusterSpec spec = ClusterSpec.of(scenario.city());
         var _ = new Benchmark(scenario, new OutputDirectory(directory, /* overwrite= */ false), _ -> {})

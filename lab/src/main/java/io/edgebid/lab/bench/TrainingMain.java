@@ -20,7 +20,8 @@ final class TrainingMain {
     private TrainingMain() {}
 
     public static void main(String[] arguments) throws IOException, URISyntaxException, ReflectiveOperationException {
-        Path jarPath = Path.of(Frame.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path jarPath = Path.of(
+                Frame.class.getProtectionDomain().getCodeSource().getLocation().toURI());
         try (JarFile jar = new JarFile(jarPath.toFile())) {
             for (JarEntry entry : Collections.list(jar.entries())) {
                 if (entry.getName().endsWith(CLASS_SUFFIX)) {

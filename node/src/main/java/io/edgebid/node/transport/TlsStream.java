@@ -133,6 +133,10 @@ final class TlsStream {
                         return;
                     }
                     status = result.getHandshakeStatus();
+                    if (status == HandshakeStatus.NOT_HANDSHAKING && result.bytesProduced() > 0) {
+                        // If that was an alert, BoringSSL throws its cause only at the next call.
+                        status = HandshakeStatus.NEED_WRAP;
+                    }
                 }
                 case FINISHED -> {
                     // The JDK also reports this after a session ticket or a key update.
