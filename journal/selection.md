@@ -62,6 +62,9 @@ These were each switched off in the final rule, or in one close to it:
 | Weight by room squared, with plain room instead | `herding`: 270 instead of 193. Blind: 591 instead of 786, since squaring overfills large sites. Room squared over size is the first when sites differ in load, and the second when nothing is known |
 | A second bidder when the first has a risk over 3% | It was in the first trial. Without it `stadium` had 116 ms instead of 117, so it went |
 
+A second round asks two sites. Asking one when its estimated risk is under 5% cut the holds of the blind burst from 1.25 to 1.10 a placement. But 225 requests
+then needed a third round instead of 39, and p99 rose from 145 to 163 ms, so rounds still double.
+
 The three affinities, the fourth power of scarcity, the depletion estimate and the announcement pacer are gone. One rule remains of them: tasks that
 are already waiting share a bidder. On 360 real processes, `herding` had 2.3 to 2.8 messages a request with or without the pacer, since a saturated
 node's inputs accumulate by themselves. Its p99 was 615, 722 and 730 ms with three settings, which is within the noise of that host.

@@ -7,6 +7,7 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** How much room another site probably has: its last report, aged toward a prior, less what was announced since. */
 public final class LoadEstimate {
@@ -131,6 +132,8 @@ public final class LoadEstimate {
         private final int machineCount;
         private final Resources sum;
         private final Map<Resources, Integer> fitCounts = new HashMap<>();
+        private @Nullable Resources lastDemand;
+        private int lastFitCount;
 
         FreeCapacity(LoadReport report) {
             this.report = report;
@@ -148,7 +151,16 @@ public final class LoadEstimate {
             return countFits(demand) * Math.max(0, freeFraction - debit.getDominantShare(sum));
         }
 
+        /** One selection asks many times about one size. */
         int countFits(Resources demand) {
+            if (!demand.equals(lastDemand)) {
+                lastFitCount = computeFitCount(demand);
+                lastDemand = demand;
+            }
+            return lastFitCount;
+        }
+
+        private int computeFitCount(Resources demand) {
             Integer cached = fitCounts.get(demand);
             if (cached != null) {
                 return cached;
