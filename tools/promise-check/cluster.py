@@ -15,6 +15,8 @@ import urllib.parse
 from records import group_by
 
 EDGEBID = str(pathlib.Path(__file__).resolve().parents[2] / "bin" / "edgebid")
+DEFAULT_STOP_TIMEOUT_MS = 10_000
+EXIT_TIMEOUT_S = 10 + DEFAULT_STOP_TIMEOUT_MS / 1000
 
 
 def wait_until(condition, timeout_s):
@@ -85,17 +87,21 @@ class Node:
     def save_stale_disk(self):
         self.send_signal(signal.SIGSTOP)
         try:
-            shutil.copytree(self.data_directory, self.stale_directory)
+            shutil.copytree(self.data_directory, self.stale_directory, symlinks=True)
         finally:
             self.send_signal(signal.SIGCONT)
 
+    def install_current_build(self):
+        """Makes the next restart run this build, on the same configuration."""
+        self.entry["command"] = [EDGEBID, "node", "--config", str(self.get_config_path())]
+
     def restart_process(self, disk):
-        if not wait_until(lambda: not self.is_alive(), 10):
-            raise TimeoutError(f"process {self.pid} is still alive 10 s after its signal")
+        if not wait_until(lambda: not self.is_alive(), EXIT_TIMEOUT_S):
+            raise TimeoutError(f"process {self.pid} is still alive {EXIT_TIMEOUT_S} s after its signal")
         if disk != "intact":
             shutil.rmtree(self.data_directory)
         if disk == "stale":
-            shutil.copytree(self.stale_directory, self.data_directory)
+            shutil.copytree(self.stale_directory, self.data_directory, symlinks=True)
         with open(self.data_directory.with_name("restart.log"), "ab") as log:
             # Linux shares processor time by session, and `cluster up` also gives each node its own.
             self.process = subprocess.Popen(
@@ -169,10 +175,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(city_path, directory, processes_per_site, extra_arguments=()):
-    cluster = None
+def start_cluster(city_path, directory, processes_per_site, extra_arguments=(), release_directory=None):
+    cluster, launcher = None, release_directory / "bin/edgebid" if release_directory else EDGEBID
     try:
-        subprocess.run([EDGEBID, "cluster", "up", "--city", city_path, "--dir", directory,
+        subprocess.run([launcher, "cluster", "up", "--city", city_path, "--dir", directory,
                         "--processes-per-site", str(processes_per_site), *extra_arguments], check=True)
         cluster = Cluster(directory)
         yield cluster

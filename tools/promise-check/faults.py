@@ -36,13 +36,51 @@ SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.
 RECOVERY_TIMEOUT_S = 25
 
 
+def describe_fault(site, action, target, disk, nodes):
+    return {"action": action, "target": target, "disk": disk, "site": site, "intermittent": False, "upgrade": False,
+            "nodes": [node.index for node in nodes], "start_us": read_clock_us(),
+            "machines": [machine for node in nodes for machine in node.entry["machines"]]}
+
+
 class FaultInjector:
     def __init__(self, cluster, random, profile):
         self.cluster, self.random = cluster, random
+        self.needs_stale_disks = any("stale" in kind for kind in PROFILES[profile])
         self.schedule = itertools.cycle(random.sample(PROFILES[profile], len(PROFILES[profile])))
         self.healthy_sites = list(cluster.sites)
         self.lock = threading.Lock()
         self.faults = []
+
+    def save_stale_disks(self):
+        """Copies each data directory while its node is paused, which is a fault too."""
+        for node in self.cluster.nodes if self.needs_stale_disks else ():
+            fault = describe_fault(node.site, "pause", "any", None, [node])
+            node.save_stale_disk()
+            self.faults.append(fault | {"undone_us": read_clock_us(), "end_us": read_clock_us(), "recovered": True})
+
+    def upgrade_nodes(self, idle_s):
+        """Restarts one node at a time with this build. The sites' turns overlap, so old, mixed and new sites coexist.
+
+        The city spends idle_s in all between the restarts and after the last.
+        """
+        sites = self.random.sample(list(self.cluster.sites), len(self.cluster.sites))
+        nodes = sorted(self.cluster.nodes, key=lambda node: sites.index(node.site) + self.random.uniform(0, 2))
+        for node in nodes:
+            time.sleep(0.7 * idle_s / len(nodes))
+            if not wait_until(lambda: self._reserve_site(node.site), 2 * RECOVERY_TIMEOUT_S):
+                return  # The site did not recover from another fault, which node.recovery reports.
+            node.install_current_build()
+            if not self._run_fault(node.site, "terminate", "any", "intact", upgraded_node=node):
+                return
+            self.healthy_sites.append(node.site)
+        time.sleep(0.3 * idle_s)
+
+    def _reserve_site(self, site):
+        with self.lock:
+            if site not in self.healthy_sites:
+                return False
+            self.healthy_sites.remove(site)
+            return True
 
     def inject_until(self, stopped, wait_for_peak):
         """Applies one fault after another until the event `stopped` is set. Threads may call it concurrently."""
@@ -57,11 +95,10 @@ class FaultInjector:
             if self._run_fault(site, *kind):
                 self.healthy_sites.append(site)
 
-    def _run_fault(self, site, action, target, disk, is_intermittent=False):
-        nodes = [] if action in ("partition", "slow_link", "reload") else self._select_nodes(site, target)
-        fault = {"action": action, "target": target, "disk": disk, "site": site, "intermittent": is_intermittent,
-                 "nodes": [node.index for node in nodes], "start_us": read_clock_us(),
-                 "machines": [machine for node in nodes for machine in node.entry["machines"]]}
+    def _run_fault(self, site, action, target, disk, is_intermittent=False, upgraded_node=None):
+        nodes = ([upgraded_node] if upgraded_node else [] if action in ("partition", "slow_link", "reload")
+                 else self._select_nodes(site, target))
+        fault = describe_fault(site, action, target, disk, nodes) | {"intermittent": is_intermittent, "upgrade": bool(upgraded_node)}
         if action in ("partition", "slow_link"):
             others = [other for other in self.cluster.sites if other != site]
             fault["others"] = self.random.sample(others, 1) if target == "pair" else others
@@ -72,7 +109,7 @@ class FaultInjector:
         if not is_intermittent:
             with self._apply_fault(fault, nodes):
                 applied_us = read_clock_us()
-                time.sleep(self.random.choice(DURATIONS_S))
+                time.sleep(0 if upgraded_node else self.random.choice(DURATIONS_S))
                 fault["in_force_us"] = applied_us, read_clock_us()
         fault["undone_us"] = read_clock_us()
         # A resumed node reports its state from before the pause until it has read its sockets.

@@ -80,7 +80,46 @@ def drop_moves(record):
 def invent_partition(record):
     interval = 0, record.summary["end_us"]
     record.faults[:] = [{"action": "partition", "target": "site", "site": "site-0", "others": list(record.city.sites), "nodes": [],
-                         "disk": None, "recovered": True, "in_force_us": interval, "start_us": 0, "undone_us": interval[1], "end_us": interval[1]}]
+                         "disk": None, "recovered": True, "upgrade": False, "intermittent": False, "machines": [], "in_force_us": interval, "start_us": 0, "undone_us": interval[1], "end_us": interval[1]}]
+
+
+def crash_old_processes(record):
+    update_rows(select_rows(itertools.chain(*record.execution_files.values()), event="stop"), reason="lease_expired")
+    for report in record.reports:
+        report.update(checkpoint_us=0, start_us=report["start_us"] - 11 * SECOND_US)
+
+
+def invent_preparations(record):
+    """Claims that every offload was prepared, at a site that has no commitment for most of them."""
+    record.faults.clear()
+    update_rows(select_rows(select_answers(record, "offload"), outcome="placed"), started=False, delay="preparing", site="site-0")
+
+
+def cancel_running_tasks(record):
+    """Claims that each read of a running task was a cancel that was answered with `cancelling`."""
+    for call in select_rows(record.calls, op="get", status=200):
+        if call["answer"]["state"] == "running":
+            call.update(op="cancel", answer=call["answer"] | {"state": "cancelling"})
+
+
+def refuse_only_request(record):
+    call = select_rows(record.calls, op="submit", status=200)[0]
+    call.update(sent_us=0, answered_us=0)
+    call["answer"].update(outcome="refused", reason="overloaded")
+
+
+def starve_urgent_submission(record):
+    record.faults.clear()
+    event = [event for event in record.get_events("site-0") if get_cause(event) == "submission"][-1]
+    event.update(reason="overloaded", move=event["move"] | {"priority": 9, "round_count": 0, "decision_ms": 600_000})
+
+
+def delay_failovers(record):
+    record.faults[:] = [{"action": "kill", "target": "leader", "site": call["site"], "nodes": [], "machines": [], "disk": None,
+                         "recovered": True, "upgrade": False, "intermittent": False, "in_force_us": (call["sent_us"],) * 2,
+                         **dict.fromkeys(("start_us", "undone_us", "end_us"), call["sent_us"])}
+                        for call in select_rows(record.calls, op="site", status=200)[:1]]
+    select_rows(record.calls, op="site", status=200)[0]["answered_us"] += 2 * SECOND_US
 
 
 def delete_undrains(record):
@@ -130,6 +169,15 @@ EVENT_DAMAGES = {
 STATUS_DAMAGES = {
     "format.delayed_answer": lambda record: update_rows(select_rows(select_answers(record, "offload"), outcome="placed"), started=False),
     "P3.move_dropped": drop_moves,
+    **dict.fromkeys(("P3.placed_without_reservation", "P3.not_started_without_fault", "P3.prepared_move_late"), invent_preparations),
+    "P2.run_after_cancelling": cancel_running_tasks,
+    "api.reason.overloaded": refuse_only_request,
+    "api.reason.checkpoint_too_large": lambda record: update_rows(select_answers(record, "offload"), reason="checkpoint_too_large"),
+    "policy.admission_priority": starve_urgent_submission,
+    "recovery.failover": delay_failovers,
+    "health.submission_refused": lambda record: update_rows(
+        select_rows(select_answers(record, "submit"), outcome="refused"), reason="no_capacity",
+        candidates=[{"site": "site-0", "reason": "quarantined"}]),
     "api.cancel_state": lambda record: update_rows(select_answers(record, "cancel"), state="cancelling"),
     "P2.running_after_end": lambda record: update_rows(select_rows(select_answers(record, "get"), state="running"), state="completed"),
     "events.change_without_event": lambda record: update_rows(select_answers(record, "get"), ready=True),
@@ -182,8 +230,10 @@ PROCESS_DAMAGES = {
     "process.unrecorded": lambda record: record.reports[0].update(fencing_token=1),
     "process.assignment": lambda record: record.reports[0].update(slots=[99]),
     "process.endpoint": lambda record: update_rows(record.reports, port=1),
-    "process.checkpoint_lost": lambda record: update_rows(record.reports, checkpoint=""),
-    "process.checkpoint_invented": lambda record: update_rows(record.reports, checkpoint="1000000"),
+    "process.checkpoint_lost": lambda record: update_rows(record.reports, checkpoint_count=0),
+    "process.checkpoint_altered": lambda record: update_rows(record.reports, is_checkpoint_intact=False),
+    "process.crash_loss": crash_old_processes,
+    "process.checkpoint_invented": lambda record: update_rows(record.reports, checkpoint_count=1000000),
     "process.parameters_returned": lambda record: update_rows(
         select_answers(record, "tasks")[0]["tasks"], parameters=select_tasks(record)[0]["parameters"]),
 }

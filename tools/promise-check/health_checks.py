@@ -1,6 +1,7 @@
 """Checks what a session's sites did about failing tasks, and about broken machines and slots."""
 
 import collections
+import itertools
 
 from event_checks import get_cause, parse_time_us
 from records import group_by
@@ -11,6 +12,10 @@ MAX_FAILURE_COUNT = 3
 MAX_VICTIM_COUNT = 5
 # A minute on the fastest clock.
 PENALTY_US = 59_000_000
+# The same on the slowest clock, with time to load and to return.
+MAX_PENALTY_US = 65_000_000
+# An execution works once it has been ready for 5 s, and its host then has to report that.
+WORKING_DURATION_US = 7_000_000
 
 
 def check_health(checker):
@@ -20,6 +25,10 @@ def check_health(checker):
             # A task with several slots cannot tell which of them is broken.
             slots = broken_slots.get(get_machine(event))
             checker.require(slots and {*(event.get("slots") or slots)} & {*slots}, "health.needless_quarantine", event)
+    for decision in itertools.chain(*checker.decisions.values()):
+        if (decision["op"], decision["answer"].get("reason")) == ("submit", "no_capacity"):
+            checker.require(all(candidate["reason"] not in ("quarantined", "failed") for candidate in decision["answer"]["candidates"]),
+                            "health.submission_refused", decision)
     victim_counts = collections.Counter()
     for task_id in checker.tasks:
         failures = group_by((event for event in checker.events[task_id] if event["type"] == "failed"), get_machine)
@@ -33,6 +42,20 @@ def check_health(checker):
 
 def get_machine(event):
     return event["site"], event["machine"]
+
+
+def has_penalty(checker, task_id):
+    """Returns whether the task's last failure may still keep it from returning at the end of the session."""
+    failure = next((event for event in reversed(checker.events[task_id]) if event["type"] == "failed"), None)
+    if not failure:
+        return False
+    runs = [(run, min(run.end_us, checker.record.summary["end_us"]) - run.start_us)
+            for run in checker.executions[task_id] if run.fencing_token > failure["fencing_token"]]
+    slots = {report["fencing_token"]: {*report["slots"]} for report in checker.record.reports if report["task"] == task_id}
+    has_worked_there = any(
+        get_machine(vars(run)) == get_machine(failure) and slots.get(run.fencing_token, {None}) <= slots.get(failure["fencing_token"], set())
+        and duration_us - checker.get_stop_duration_us(task_id) > WORKING_DURATION_US for run, duration_us in runs)
+    return sum(duration_us for _, duration_us in runs) < MAX_PENALTY_US and not has_worked_there
 
 
 def check_failures(checker, task_id, failures):

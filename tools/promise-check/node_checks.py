@@ -31,6 +31,11 @@ class Usage:
     def get_total(self, site, resource):
         return sum(amount for key, amount in self.amounts.items() if (key[0], key[2]) == (site, resource))
 
+    def list_excess_resources(self, site):
+        """Returns the resources in which the site is over its high watermark."""
+        watermark = self.city.sites[site].get("high_watermark", 1)
+        return [resource for resource in RESOURCES if self.get_total(site, resource) > watermark * self.city.get_limit(site, None, resource)]
+
     def has_room(self, task):
         """Returns whether a machine within the task's latency limit fits it."""
         return any(self.city.get_mean_rtt_ms(task["site"], site) <= task["latency_limit_ms"] and self.fits_site(task, site)

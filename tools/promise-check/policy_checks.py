@@ -6,6 +6,7 @@ import math
 
 from city import RESOURCES
 from event_checks import get_cause, parse_time_us
+from health_checks import has_penalty
 from records import ANSWER_DEADLINE_US, SECOND_US, group_by
 
 COOLDOWN_CAUSES = ("watermark", "make_room", "return")
@@ -124,10 +125,9 @@ def check_final_location(checker, task_id, task, usage):
     if not host or "high_watermark" not in city.sites[host]:
         return
     origin = task["site"]
-    if host != origin:
+    if host != origin and not has_penalty(checker, task_id):
         checker.require(not usage.fits_site(task, origin, city.sites[origin]["low_watermark"]), "policy.not_returned", task, host)
-    is_in_excess = any(task[resource] and usage.get_total(host, resource)
-                       > city.sites[host]["high_watermark"] * city.get_limit(host, None, resource) for resource in RESOURCES)
+    is_in_excess = any(task[resource] for resource in usage.list_excess_resources(host))
     # Half the limit leaves room for any measurement margin.
     targets = [site for site in city.sites if site != host and sum(city.delays[origin, site]) < task["latency_limit_ms"] / 2
                and usage.fits_site(task, site, city.sites[site]["high_watermark"])]

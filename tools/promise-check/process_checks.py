@@ -6,6 +6,8 @@ import json
 from event_checks import parse_time_us
 from records import SECOND_US, group_by
 
+MAX_CRASH_LOSS_US = 10 * SECOND_US
+
 
 def check_processes(checker, commits):
     reports = sorted(checker.record.reports, key=lambda report: report["start_us"])
@@ -58,14 +60,35 @@ def check_succession(checker, reports):
         checker.require(earlier["end_us"] < later["start_us"], "P2.process_overlap", earlier, later)
         checker.require(earlier["fencing_token"] < later["fencing_token"], "P2.process_token", earlier, later)
     for index, (earlier, later) in enumerate(itertools.pairwise(reports)):
-        checkpoint = int(later["checkpoint"] or 0)
-        checker.require(checkpoint <= max(report["last_count"] for report in reports[:index + 1]),
+        checker.require(later["is_checkpoint_intact"], "process.checkpoint_altered", later)
+        checker.require(later["checkpoint_count"] <= max(report["last_count"] for report in reports[:index + 1]),
                         "process.checkpoint_invented", earlier, later)
-        sites = {later["origin"], *(run.site for run in checker.executions[later["task"]]
-                                    if earlier["fencing_token"] <= run.fencing_token <= later["fencing_token"])}
-        faults = checker.record.describe_faults(earlier["end_us"], later["start_us"], sites)
-        # SIGTERM to one node keeps the last checkpoint.
-        if later["start_us"] < checker.record.summary["end_us"] and all(
-                fault.startswith(("terminate leader", "terminate any")) for fault in faults):
-            # SIGKILL can fall between a report and its checkpoint.
-            checker.require(checkpoint >= earlier["last_count"] - 1, "process.checkpoint_lost", earlier, later)
+        run = find_execution(checker, earlier)
+        if run and later["start_us"] < checker.record.summary["end_us"]:
+            check_state_loss(checker, run, earlier, later)
+
+
+def check_state_loss(checker, run, earlier, later):
+    """Requires a planned stop to lose nothing, and a crash at most 10 s of work."""
+    record, figures = checker.record, checker.findings.figures
+    if checker.has_large_state(run.task) and not record.is_upgraded(run.site, run.start_us):
+        return  # Release 0.2.0 drops a checkpoint of over 4,096 bytes.
+    faults = record.describe_faults(earlier["end_us"], later["start_us"], (run.site, later["origin"]))
+    if run.stop_reason in ("suspended", "shutdown") and not any(
+            may_lose_report(record, fault, run, later["origin"]) for fault in record.find_faults(earlier["end_us"], later["start_us"])):
+        # SIGKILL at the stop timeout can fall between a report and its checkpoint.
+        expected_count = earlier["last_count"] - bool(checker.get_stop_duration_us(run.task) >= record.summary["stop_timeout_ms"] * 1000
+                                                      or not record.is_upgraded(run.site, run.start_us))
+        checker.require(later["checkpoint_count"] >= expected_count, "process.checkpoint_lost", earlier, later, run, faults)
+        figures["large_state_move_count"] = figures.get("large_state_move_count", 0) + checker.has_large_state(run.task)
+    else:
+        lost_us = earlier["end_us"] - max(later["checkpoint_us"], earlier["start_us"])
+        figures["max_crash_loss_ms"] = max(lost_us // 1000, figures.get("max_crash_loss_ms", 0))
+        checker.require(lost_us <= MAX_CRASH_LOSS_US, "process.crash_loss", f"lost_us={lost_us}", earlier, later, run, faults)
+
+
+def may_lose_report(record, fault, run, origin):
+    """Returns whether the fault can keep the last checkpoint of run from its site's log or from its origin. SIGTERM to one node cannot."""
+    if fault["action"] == "partition":
+        return record.separates_sites(fault, origin, run.site)
+    return fault["site"] == run.site and (len(fault["nodes"]) > 1 or run.machine in fault["machines"] and fault["action"] != "terminate")

@@ -37,6 +37,9 @@ def parse_options():
     live.add_argument("--faults", choices=PROFILES, default="all")
     live.add_argument("--workload", choices=WORKLOADS, default="requests")
     live.add_argument("--executor", choices=("simulated", "process"), default="simulated")
+    live.add_argument("--upgrade-from", type=lambda text: pathlib.Path(text).resolve(), metavar="DIRECTORY",
+                      help="start the city with DIRECTORY/bin/edgebid, and replace one node at a time with this build")
+    live.add_argument("--stop-timeout-ms", type=int, help="of task processes; default: the node's")
     for name, default in (("seed", 1), ("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
                           ("concurrent-faults", 3)):
         live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")

@@ -10,6 +10,8 @@ from records import SECOND_US, compute_percentiles
 LIMITS_S = {"machine_loss": 4, "host_site_loss": 6, "shutdown": 2.5}
 # Above this utilization, tasks compete for the last room, which the promise excludes.
 UNCONTENDED_FRACTION = 0.8
+# Below the leader timeout of 300 ms, which a closed connection does not wait for.
+FAILOVER_LIMIT_US = SECOND_US // 4
 
 
 def check_recoveries(checker, commits):
@@ -19,10 +21,27 @@ def check_recoveries(checker, commits):
             for fault in checker.record.find_faults(earlier.end_us, earlier.end_us + SECOND_US // 4, earlier.site):
                 if name := classify_loss(task, earlier, fault):
                     elapsed_us, limit_us = later.start_us - fault["start_us"], LIMITS_S[name] * SECOND_US
+                    limit_us += checker.get_stop_duration_us(task_id) if name == "shutdown" else 0
                     recoveries_ms[name].append(elapsed_us / 1000)
                     excuse = elapsed_us > limit_us and find_excuse(checker, commits, task, fault, fault["start_us"] + limit_us)
                     checker.require(elapsed_us <= limit_us, f"recovery.{name}", elapsed_us, earlier, later, fault, excuse=excuse)
     checker.findings.figures["recovery_ms"] = {name: compute_percentiles(values) for name, values in recoveries_ms.items()}
+
+
+def check_failovers(checker):
+    """Requires the other nodes of a site to answer reads, which need a leader, soon after SIGKILL to its leader."""
+    record, waits_ms = checker.record, []
+    for fault in record.faults:
+        if (fault["action"], fault["target"]) == ("kill", "leader") and record.is_upgraded(fault["site"], fault["start_us"]):
+            killed_us = fault["in_force_us"][0]
+            for call in checker.successes["get"] + checker.successes["site"] + checker.successes["holds"]:
+                if call["site"] == fault["site"] and 0 <= call["sent_us"] - killed_us <= FAILOVER_LIMIT_US:
+                    wait_us = call["answered_us"] - call["sent_us"]
+                    waits_ms.append(wait_us / 1000)
+                    checker.require(wait_us <= FAILOVER_LIMIT_US, "recovery.failover", f"wait_us={wait_us}", fault, call,
+                                    excuse=wait_us - record.get_stall_us(killed_us, call["answered_us"]) <= FAILOVER_LIMIT_US
+                                    and "within a measured host stall")
+    checker.findings.figures["failover_read_ms"] = compute_percentiles(waits_ms)
 
 
 def classify_loss(task, run, fault):

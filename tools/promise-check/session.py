@@ -12,7 +12,7 @@ import threading
 import time
 
 from city import generate_city
-from cluster import start_cluster
+from cluster import DEFAULT_STOP_TIMEOUT_MS, start_cluster
 from faults import FaultInjector
 from followers import follow_site
 from records import read_clock_us, write_json_lines
@@ -38,11 +38,11 @@ def measure_stalls(stopped, path):
 
 
 @contextlib.contextmanager
-def start_consumer(directory, settings_by_model):
+def start_consumer(directory, settings_by_model, stop_timeout_ms=None):
     """Yields the consumer's port and the arguments of `cluster up` that run task.py, then saves the reports."""
     command = [sys.executable, "-I", "-S", str(TOOL_DIRECTORY / "task.py")]
     models = {name: {"command": command} | settings for name, settings in settings_by_model.items()}
-    (directory / "executor.json").write_text(json.dumps({"models": models, "stop_timeout_ms": 500}))
+    (directory / "executor.json").write_text(json.dumps({"models": models} | ({"stop_timeout_ms": stop_timeout_ms} if stop_timeout_ms else {})))
     with subprocess.Popen([sys.executable, TOOL_DIRECTORY / "consumer.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as consumer:
         try:
             yield int(consumer.stdout.readline()), ("--process-executor", directory / "executor.json")
@@ -71,11 +71,12 @@ def run_session(options):
     driver_class = WORKLOADS[options.workload]
     city = generate_city(random.Random(options.seed), options.sites, driver_class.has_policies)
     (directory / "city.json").write_text(json.dumps(city))
+    stop_timeout_ms = (options.stop_timeout_ms or DEFAULT_STOP_TIMEOUT_MS) if options.executor == "process" else 0
     with contextlib.ExitStack() as stack:
-        consumer_port, arguments = (stack.enter_context(start_consumer(directory, {"*": {}}))
+        consumer_port, arguments = (stack.enter_context(start_consumer(directory, {"*": {}}, options.stop_timeout_ms))
                                     if options.executor == "process" else (None, ()))
         cluster = stack.enter_context(
-            start_cluster(directory / "city.json", directory / "cluster", options.processes_per_site, arguments))
+            start_cluster(directory / "city.json", directory / "cluster", options.processes_per_site, arguments, options.upgrade_from))
         driver = driver_class(cluster, random.Random(f"load-{options.seed}"), consumer_port)
         stack.enter_context(follow_events(cluster, directory))
         injector = FaultInjector(cluster, random.Random(f"faults-{options.seed}"), options.faults)
@@ -86,17 +87,20 @@ def run_session(options):
                     stalls = pool.submit(measure_stalls, stopped, directory / "fsync-probe")
                     futures = [pool.submit(driver.send_until, stopped, options.rate)]
                     time.sleep(WARM_UP_S)
-                    for node in cluster.nodes:
-                        node.save_stale_disk()
+                    injector.save_stale_disks()
                     futures += [pool.submit(injector.inject_until, stopped, driver.wait_for_peak)
                                 for _ in range(options.concurrent_faults)]
-                    time.sleep(options.duration_s)
+                    if options.upgrade_from:
+                        injector.upgrade_nodes(options.duration_s)
+                    else:
+                        time.sleep(options.duration_s)
                 finally:
                     stopped.set()
             for future in futures:
                 future.result()
             driver.repeat_keyed_requests()
-            time.sleep(driver.settle_s)
+            # A move may follow one that waits for a stop.
+            time.sleep(driver.settle_s + 2 * stop_timeout_ms / 1000)
             end_us = read_clock_us()
             driver.read_final_views()
             driver.read_final_events()
@@ -104,7 +108,7 @@ def run_session(options):
             exited_nodes = [[node.site, node.index] for node in cluster.nodes if not node.is_alive()]
             (directory / "session.json").write_text(
                 json.dumps({"end_us": end_us, "exited_nodes": exited_nodes, "executor": options.executor,
-                            "broken_slots": driver.broken_slots}))
+                            "broken_slots": driver.broken_slots, "stop_timeout_ms": stop_timeout_ms}))
             write_json_lines(directory / "stalls.jsonl", stalls.result())
         finally:
             write_json_lines(directory / "calls.jsonl", sorted(driver.calls, key=lambda call: call["sent_us"]))

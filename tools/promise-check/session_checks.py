@@ -6,21 +6,24 @@ import json
 import math
 
 import node_checks
+from admission_checks import check_admission
 from city import RESOURCES, City
 from conflict_checks import INEFFECTIVE_STATUSES, check_conflicts
 from event_checks import REQUEST_CAUSES, check_events, get_cause, parse_time_us
 from health_checks import check_health
+from move_checks import check_cancels, check_delayed_answer, check_move_completion
 from policy_checks import check_policies
 from process_checks import check_processes
 from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles, group_by,
                      read_directory, read_json_lines)
-from recovery_checks import check_recoveries
+from recovery_checks import check_failovers, check_recoveries
 from status_checks import check_statuses
+from task import FINAL_COUNT, MAX_INLINE_BYTES, STATE_SIZES, get_stop_duration_s
 
 ANSWER_KEYS = {"placed": {"started", "site", "machine", "rtt_ms", "round_count"},
                "refused": {"reason", "candidates"}, "unknown": set()}
 REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "no_forwarding_uplink", "task_ended",
-                   "task_busy", "overloaded", "site_unreachable"}
+                   "task_busy", "overloaded", "site_unreachable", "checkpoint_too_large"}
 ENDED_STATES = ("completed", "cancelled")
 # A fault can cause a move for this long after it ends: leases run out, and pending tasks wait for capacity.
 FAULT_EFFECT_US = 8 * SECOND_US
@@ -28,8 +31,6 @@ FAULT_EFFECT_US = 8 * SECOND_US
 RELOAD_DELAY_US = 2 * SECOND_US
 # A leader that has lost its followers steps down after this time.
 LEADER_TIMEOUT_US = 300_000
-# As in task.py.
-FINAL_COUNT = 100
 
 
 def list_answers(call):
@@ -94,6 +95,14 @@ class SessionRecord:
         return [fault for first, second in (pair, pair[::-1]) for fault in self.find_faults(start_us, end_us, first)
                 if fault["action"] == "slow_link" and second in fault["others"]]
 
+    @staticmethod
+    def separates_sites(fault, *pair):
+        return fault["action"] == "partition" and any({fault["site"], other} == {*pair} for other in fault["others"])
+
+    def is_upgraded(self, site, time_us):
+        """Returns whether every node of the site ran this build at time_us."""
+        return all(fault["end_us"] <= time_us for fault in self.faults if fault["upgrade"] and fault["site"] == site)
+
     def lacked_quorum(self, site, start_us, end_us):
         return any(len(fault["nodes"]) > 1 for fault in self.find_faults(start_us, end_us, site))
 
@@ -140,6 +149,9 @@ class SessionChecker:
         check_conflicts(self)
         check_statuses(self)
         check_health(self)
+        check_admission(self)
+        check_cancels(self)
+        check_failovers(self)
         if record.has_processes:
             check_processes(self, commits)
         self._check_nodes()
@@ -155,7 +167,7 @@ class SessionChecker:
             self._check_final_view(call, usage)
         findings.figures.update(
             call_count=len(record.calls), fault_count=len(record.faults),
-            outcomes=collections.Counter(decision["answer"].get("reason") or f"started={decision['answer']['started']}"
+            outcomes=collections.Counter(decision["answer"].get("reason") or decision["answer"].get("delay") or "started"
                                          for decision in itertools.chain(*self.decisions.values())),
             moves=collections.Counter(get_cause(event) for event in itertools.chain(*self.events.values())
                                       if event["type"] == "placed"),
@@ -166,8 +178,25 @@ class SessionChecker:
         return [decision for decision in self.decisions[task]
                 if (decision["op"], decision["answer"]["outcome"]) == ("submit", "placed")]
 
+    def get_behavior(self, task_id):
+        """Returns the task's behavior in task.py, or "" for a simulated task."""
+        return self.tasks[task_id].get("parameters", "").rpartition(" ")[2]
+
     def always_fails(self, task_id):
-        return self.tasks[task_id].get("parameters", "").endswith("crash")
+        return self.get_behavior(task_id) == "crash"
+
+    def has_large_state(self, task_id):
+        return max(STATE_SIZES.get(self.get_behavior(task_id), [0])) > MAX_INLINE_BYTES
+
+    def get_stop_duration_us(self, task_id):
+        """Returns for how long the task works after SIGTERM."""
+        return min(get_stop_duration_s(self.get_behavior(task_id)) * SECOND_US, self.record.summary["stop_timeout_ms"] * 1000)
+
+    def may_be_preparation(self, event):
+        """Returns whether a `placed` event can precede the stop at its source, as only a slow task or a fault there allows."""
+        source, time_us = event["move"].get("from_site"), parse_time_us(event)
+        return source and (self.get_stop_duration_us(event["task"]) or self.has_large_state(event["task"])
+                           or self.record.describe_faults(time_us, time_us, (source, self.tasks[event["task"]]["site"])))
 
     def _was_in_flight(self, site, line):
         """Returns whether the ledger line follows a lost quorum, at whose start its task was being placed."""
@@ -251,16 +280,10 @@ class SessionChecker:
             return
         rtt_ms = self.record.city.get_mean_rtt_ms(task["site"], answer["site"])
         self.require(rtt_ms <= task["latency_limit_ms"], "P4.latency", decision, rtt_ms, task)
-        faults = self.record.describe_faults(decision["sent_us"], decision["answered_us"], (task["site"], answer["site"]))
         if not answer["started"]:
-            # The origin prepares a move when its request is 1 s old, and its source is still stopping.
-            was_stopping = answer.get("delay") == "preparing" and any(
-                run.site != answer["site"] and run.start_us < decision["answered_us"] and run.end_us > decision["sent_us"] + 700_000
-                for run in runs)
-            self.require(faults or was_stopping, "P3.not_started_without_fault", decision)
-            self.require(answer.get("delay") in ("fault", "preparing") and not answer.keys() & {"fencing_token", "endpoint"},
-                         "format.delayed_answer", decision)
+            check_delayed_answer(self, decision)
             return
+        faults = self.record.describe_faults(decision["sent_us"], decision["answered_us"], (task["site"], answer["site"]))
         placement = answer["site"], answer["machine"], answer["fencing_token"]
         # A recall of a task that is already at its origin names the running execution.
         earliest_us = 0 if decision["op"] == "recall" else decision["sent_us"]
@@ -294,6 +317,10 @@ class SessionChecker:
         elif answer["reason"] == "site_unreachable":
             self.require(self.record.describe_faults(decision["sent_us"], decision["answered_us"], city.sites),
                          "api.reason.site_unreachable", decision)
+        elif answer["reason"] == "checkpoint_too_large":
+            # No session exceeds 1 MiB, so only a winner of release 0.2.0 can cause it.
+            self.require(self.has_large_state(task["id"]) and not all(self.record.is_upgraded(site, decision["sent_us"]) for site in city.sites),
+                         "api.reason.checkpoint_too_large", decision)
         elif answer["reason"] == "no_capacity":
             self.require(not any(candidate["site"] in near_sites and candidate["reason"] in ("no_reply", "not_asked")
                                  for candidate in answer["candidates"]), "api.reason.no_capacity", near_sites, faults, answer)
@@ -318,12 +345,14 @@ class SessionChecker:
                 if later.fencing_token in tokens or later.start_us > self.record.summary["end_us"]:
                     continue
                 faults = self.record.describe_faults(earlier.end_us, later.start_us, self.record.city.machines)
-                is_automatic = any(event["type"] == "placed" and get_cause(event) not in REQUEST_CAUSES.values()
-                                   and event["site"] == later.site and earlier.start_us <= parse_time_us(event) <= later.start_us
-                                   for event in self.events[task_id]) and (
-                    "high_watermark" in self.record.city.sites[earlier.site]
-                    or any(event["type"] == "failed" for event in self.events[task_id]))
-                self.require(earlier.site == later.site or faults or is_automatic, "P4.unacknowledged_move", earlier, later)
+                causes = {get_cause(event) for event in self.events[task_id] if event["type"] == "placed" and event["site"] == later.site
+                          and earlier.start_us <= parse_time_us(event) <= later.start_us} - {*REQUEST_CAUSES.values()}
+                is_automatic = "make_room" in causes or causes and ("high_watermark" in self.record.city.sites[earlier.site]
+                                                                    or any(event["type"] == "failed" for event in self.events[task_id]))
+                is_prepared = any((decision["answer"].get("delay"), decision["answer"].get("site")) == ("preparing", later.site)
+                                  and earlier.start_us <= decision["answered_us"] and decision["sent_us"] <= later.start_us
+                                  for decision in self.decisions[task_id])
+                self.require(earlier.site == later.site or faults or is_automatic or is_prepared, "P4.unacknowledged_move", earlier, later)
 
     def _check_slow_links(self):
         """Requires that a move which began and ended while its link was slow has a limit that allows it."""
@@ -355,10 +384,6 @@ class SessionChecker:
                     self.require(after["state"] in ("cancelling", *ENDED_STATES), "api.ended_state_changed", earlier, call)
                 elif after["state"] == "running":
                     self.require(after["fencing_token"] >= (before.get("fencing_token") or 0), "api.stale_read", earlier, call)
-        for call in self.successes["cancel"]:
-            view = call["answer"]
-            faults = self.record.describe_faults(call["sent_us"], call["answered_us"], (call["site"], view["site"]))
-            self.require(view["state"] in ENDED_STATES or view["state"] == "cancelling" and faults, "api.cancel_state", call)
 
     def _check_capacity_views(self):
         for call in self.successes["site"]:
@@ -394,38 +419,22 @@ class SessionChecker:
                          "P3.pending_despite_room", view, runs)
             self.require(view["state"] != "cancelling", "api.cancel_state", view, runs)
             if view["state"] in ("running", "pending"):
-                self._check_delayed_move(task, view, usage)
+                check_move_completion(self, task, view, usage)
             self.require(view["state"] != "cancelled" or task_id in cancelled, "P3.spurious_cancel", view)
             if view["state"] == "completed":
                 run_time_s = sum((run.stop_us or run.end_us) - run.start_us for run in runs) / SECOND_US
-                reported_completion = task.get("parameters", "").endswith("complete") and any(
+                reported_completion = self.get_behavior(task_id) == "complete" and any(
                     report["task"] == task_id and report["last_count"] >= FINAL_COUNT for report in self.record.reports)
                 self.require(reported_completion or any(run.stop_reason == "completed" for run in runs)
                              and run_time_s >= task["duration_s"] - 0.01, "P3.completed_early", view, runs)
                 if runs and not self.record.describe_faults(runs[0].start_us, runs[-1].end_us,
                                                             {task["site"], *(run.site for run in runs)}):
-                    # Loading is not running time.
-                    load_time_s = sum(report["start_us"] - run.start_us for report in self.record.reports if report["task"] == task_id
-                                      for run in runs if run.fencing_token == report["fencing_token"]) / SECOND_US
-                    self.require(run_time_s - load_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
+                    # Loading and exiting are not running time, so a process's own reports count.
+                    if self.record.has_processes:
+                        run_time_s = sum(report["end_us"] - report["start_us"] for report in self.record.reports
+                                         if report["task"] == task_id) / SECOND_US
+                    self.require(run_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
         self._check_final_capacity(call["site"], call["node"])
-
-    def _check_delayed_move(self, task, view, usage):
-        """Requires the last move that was acknowledged to have started, or to be shown as delayed while no site has room."""
-        moves = [decision for decision in self.decisions[task["id"]]
-                 if decision["op"] != "submit" and decision["answer"]["outcome"] == "placed"]
-        move = max(moves, key=lambda decision: decision["answered_us"], default=None)
-        if not move or move["answer"]["started"]:
-            return
-        city, runs = self.record.city, self.executions[task["id"]]
-        source = next((event["move"].get("from_site") for event in reversed(self.events[task["id"]]) if event["type"] == "placed"
-                       and event["site"] == move["answer"]["site"] and parse_time_us(event) <= move["answered_us"]), None)
-        destinations = [task["site"]] if move["op"] == "recall" else [site for site in city.sites if site != source]
-        is_complete = any(run.site in destinations and run.start_us >= move["sent_us"] for run in runs)
-        # Half the limit leaves room for any measurement margin, and no site sheds under its low watermark.
-        has_room = any(sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2
-                       and usage.fits_site(task, site, city.sites[site].get("low_watermark", 1)) for site in destinations)
-        self.require(is_complete or view["delay"] == "fault" and not has_room, "P3.move_dropped", move, view, runs)
 
     def _check_final_capacity(self, site, node):
         for call in self.successes["site"]:

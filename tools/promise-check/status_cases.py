@@ -17,7 +17,8 @@ from session import start_consumer
 ORIGIN, HOST, WITNESS = "site-0", "site-1", "site-2"
 SLOT_COUNT = 4
 TIMEOUT_S = 30
-SETTINGS_BY_MODEL = {"detector-s": {}, "unsupervised": {}, "supervised": {"startup_timeout_s": 12, "heartbeat_timeout_s": 3}}
+SETTINGS_BY_MODEL = {"detector-s": {}, "unsupervised": {}, "supervised": {"startup_timeout_s": 12, "heartbeat_timeout_s": 3},
+                     "ready-at-start": {"readiness": "start"}}
 WATERMARKS = {"high_watermark": 0.7, "low_watermark": 0.5, "move_cooldown_s": 8}
 
 
@@ -151,6 +152,31 @@ class CaseChecker:
             view = self.get_view(task)
             self.require((view["fencing_token"], view["ready"]) == (tokens[task], is_ready), "health.needless_restart", view)
 
+    def check_readiness(self):
+        """Only the model's `readiness` makes a process that reports none ready, and running time starts there."""
+        self.submit_task("unreported", "unreported", duration_s=1)
+        self.submit_task("at-start", "unreported", model="ready-at-start", duration_s=3)
+        self.submit_task("loading", "load", duration_s=2)
+        self.wait_until_ready("at-start")
+        for task, duration_s in (("at-start", 3), ("loading", 10)):
+            self.expect_view("status.completed", task, lambda view: view["state"] == "completed", 15)
+            run = self.list_executions(task)[-1]
+            self.require(run.end_us - run.start_us >= 0.99 * duration_s * SECOND_US, "P3.completed_early", run)
+        view = self.get_view("unreported")
+        self.require((view["state"], view["ready"]) == ("running", False), "status.ready_without_report", view)
+
+    def check_oversized_checkpoint(self):
+        """A task whose state is one byte over the limit says so, and no planned move stops it."""
+        self.submit_task("task", "oversized", machine=0)
+        view = self.expect_view("status.checkpoint_error", "task", lambda view: view["checkpoint_error"], 10)
+        answer = self.call_site("POST", "/v1/tasks/task/offload")
+        self.require(answer.get("reason") == "checkpoint_too_large", "api.reason.checkpoint_too_large", answer)
+        self.call_site("POST", "/v1/machines/0/drain")
+        time.sleep(5)
+        drain = self.call_site("GET", "/v1/machines/0/drain")
+        self.require([task["reason"] for task in drain["blocked_tasks"]] == ["checkpoint_too_large"], "policy.drain_blocked", drain)
+        self.require(self.get_view("task") == view, "process.oversized_task_moved", view, self.get_view("task"))
+
     def check_broken_machine(self):
         self.check_quarantine(range(SLOT_COUNT), {"quarantined": True})
 
@@ -190,6 +216,9 @@ class CaseChecker:
         time.sleep(25)
         self.require(self.get_view("task")["fencing_token"] == view["fencing_token"], "health.sent_back",
                      self.list_events("task", "placed", "failed"))
+        for node in self.cluster.sites[ORIGIN]:
+            self.cluster.set_broken_slots(node, [])
+        self.expect_view("health.penalty_not_ended", "task", lambda view: view["ready"] and view["site"] == ORIGIN, 45)
 
     def check_crash_loops(self):
         tasks = [f"crash-{index}" for index in range(6)]
@@ -224,6 +253,24 @@ class CaseChecker:
         self.require(not self.list_quarantined_machines(), "health.needless_quarantine", self.list_quarantined_machines())
         for index, site in itertools.product(range(4), self.cluster.sites):
             self.expect_placed(f"new-{index}", site=site)
+
+    def check_camera_outage(self):
+        """Tasks that failed everywhere for 20 s can be recalled and drained as soon as they work again."""
+        self.cluster.enable_broken_slots()
+        for node in self.cluster.nodes:
+            self.cluster.set_broken_slots(node, range(SLOT_COUNT))
+        tasks = [f"task-{index}" for index in range(10)]
+        for task in tasks:
+            self.submit_task(task)
+        time.sleep(20)
+        for node in self.cluster.nodes:
+            self.cluster.set_broken_slots(node, [])
+        for task in tasks:
+            self.wait_until_ready(task)
+        for task in tasks:
+            answer = self.call_site("POST", f"/v1/tasks/{task}/recall")
+            self.require(answer.get("site") == ORIGIN, "health.recall_refused", answer)
+        run_command(self.findings, 0, "", "drain", *self.site_options)
 
     def check_intermittent_task(self):
         """One task fails for 2.5 s every 66 s, as when its camera restarts, beside a healthy task on every machine."""
@@ -346,10 +393,12 @@ class CaseChecker:
         self.require(answer["outcome"] == "placed", "limits.blocked", answer)
 
 
-CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "broken_machine", "broken_slot",
-         "broken_site", "crash_loops", "shared_outage", "intermittent_task", "drain", "site_drain", "refusal_reasons",
-         "cooldown", "shedding", "priority", "remote_priority", "stored_refusals", "ended_tasks")
+CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "readiness", "oversized_checkpoint",
+         "broken_machine", "broken_slot", "broken_site", "crash_loops", "shared_outage", "camera_outage", "intermittent_task",
+         "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
+         "ended_tasks")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
+STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")
 
@@ -365,6 +414,6 @@ def check_cases(findings, directory, names):
         (case_directory / "city.json").write_text(json.dumps({"name": name, "sites": sites, "links": links}))
         with contextlib.ExitStack() as stack:
             consumer_port, arguments = ((None, ()) if name in SIMULATED_CASES
-                                        else stack.enter_context(start_consumer(case_directory, SETTINGS_BY_MODEL)))
+                                        else stack.enter_context(start_consumer(case_directory, SETTINGS_BY_MODEL, STOP_TIMEOUTS_MS.get(name))))
             cluster = stack.enter_context(start_cluster(case_directory / "city.json", case_directory / "cluster", "all", arguments))
             getattr(CaseChecker(findings, cluster, consumer_port), f"check_{name}")()

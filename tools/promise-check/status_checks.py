@@ -2,15 +2,16 @@
 
 import bisect
 import collections
+import functools
 import itertools
 import math
 
 from event_checks import ENDED_TYPES, get_cause, get_placement, parse_time_us
 from records import SECOND_US
 
-# An origin notices a silent host after 2 s, and a site a silent machine when its worker lease of 3 s is over.
 UNREACHABLE_DELAY_US = 3 * SECOND_US
-READY_DELAY_US = 4 * SECOND_US
+# An origin notices a silent host, and a site a silent machine, after 2 s.
+READY_DELAY_US = 2_500_000
 # `not_ready` does not say whether the execution is gone.
 STATES_BY_TYPE = {"started": {"running"}, "ready": {"running"}, "not_ready": {"running", "pending"},
                   **dict.fromkeys(("placed", "resumed", "pending", "failed"), {"pending"}),
@@ -19,7 +20,7 @@ Status = collections.namedtuple("Status", "states is_ready unreachable_site")
 NO_STATUS = Status(set(), False, None)
 
 
-def apply_event(status, event):
+def apply_event(checker, status, event):
     """Returns the status that a client who only follows the events would infer."""
     kind = event["type"]
     if kind in ("host_unreachable", "host_reachable"):
@@ -28,6 +29,8 @@ def apply_event(status, event):
         return NO_STATUS  # It can follow `placed`, if the winner's hold has expired.
     if kind not in STATES_BY_TYPE:
         return status
+    if kind == "placed" and checker.may_be_preparation(event):
+        return Status({"running", "pending"}, False, None)
     keeps_host = event["site"] == status.unreachable_site if kind == "resumed" else kind not in ("placed", "pending", *ENDED_TYPES)
     return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None)
 
@@ -56,7 +59,8 @@ def check_statuses(checker):
                    for stream in checker.record.streams if stream["name"] == "steady"}
     for task_id, task in checker.tasks.items():
         events = checker.events[task_id]
-        timeline = Timeline(events, list(itertools.accumulate(events, apply_event, initial=NO_STATUS)), received_us[task["site"]])
+        timeline = Timeline(events, list(itertools.accumulate(events, functools.partial(apply_event, checker), initial=NO_STATUS)),
+                            received_us[task["site"]])
         for call, view in reads[task_id]:
             check_view(checker, call, view, timeline)
             check_readiness(checker, call, view)
@@ -83,6 +87,8 @@ def check_readiness(checker, call, view):
         faults = checker.record.describe_faults(call["sent_us"], call["answered_us"], (call["site"], view["site"]))
         delay_us = READY_DELAY_US if faults else SECOND_US
         runs = [run for run in checker.executions[view["id"]] if get_placement(vars(run)) == get_placement(view)]
+        age_ms = max(((call["sent_us"] - run.end_us) // 1000 for run in runs), default=0)
+        checker.findings.figures["max_ready_age_ms"] = max(age_ms, checker.findings.figures.get("max_ready_age_ms", 0))
         checker.require(view["state"] == "running" and not view["host_unreachable_since"]
                         and any(run.start_us <= call["answered_us"] and call["sent_us"] - delay_us <= run.end_us for run in runs),
                         "status.ready_without_work", call["sent_us"], runs, faults, view)
@@ -98,7 +104,7 @@ def check_reachability(checker, call, view):
         for fault in checker.record.find_faults(call["sent_us"], call["answered_us"]):
             if "in_force_us" not in fault:
                 continue  # It is intermittent, or shorter than a second.
-            is_cut = (fault["action"] == "partition" and any({fault["site"], other} == {origin, host} for other in fault["others"])
+            is_cut = (checker.record.separates_sites(fault, origin, host)
                       or (fault["site"], fault["target"]) == (host, "all") and fault["action"] != "terminate")
             start_us, end_us = fault["in_force_us"]
             # A new leader at the origin has to wait for the silence itself.
@@ -114,7 +120,7 @@ def check_counts(checker, site, received_us):
     counts = [collections.Counter()]
     for event in events:
         previous = statuses[event.get("task")]
-        status = statuses[event.get("task")] = apply_event(previous, event)
+        status = statuses[event.get("task")] = apply_event(checker, previous, event)
         counts.append(counts[-1].copy())
         for sign, each in ((-1, previous), (1, status)):
             counts[-1].update(min_pending=sign * (each.states == {"pending"}), max_pending=sign * ("pending" in each.states),

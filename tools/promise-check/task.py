@@ -1,14 +1,15 @@
 """The process of each task under `--executor process`. It reports every unit of work to consumer.py.
 
-Its parameters are the consumer's port and a behavior: `plain`, `ignore_sigterm`, `exit_once` (the first execution fails),
-`complete` (it ends the task itself), `fork` (a descendant in another session does the work), `fork_ignore_sigterm`,
-`crash` (every execution fails), `intermittent` (they fail for 2.5 s in every 66 s), `load` (it is ready after 8 s), `hang`
-(never ready), or `stop` or `close_port` (after 2 s of work). It also fails on the slots that BROKEN_SLOTS_FILE lists.
+Its parameters are the consumer's port and a behavior: `plain`, `ignore_sigterm`, `slow_stop` (it works for 3 s after SIGTERM),
+`exit_once` (the first execution fails), `complete` (it ends the task itself), `fork` (a descendant in another session does
+the work), `fork_ignore_sigterm`, `crash` (every execution fails), `intermittent` (they fail for 2.5 s in every 66 s), `load`
+(it is ready after 8 s), `hang` (never ready), `unreported` (it works without reporting readiness), `stop` or `close_port`
+(after 2 s of work), or a key of STATE_SIZES. It also fails on the slots that BROKEN_SLOTS_FILE lists.
 """
 
 import json
+import math
 import os
-import pathlib
 import signal
 import socket
 import sys
@@ -17,49 +18,89 @@ import time
 STEP_PERIOD_S = 0.02
 FINAL_COUNT = 100
 LOAD_DURATIONS_S = {"load": 8, "hang": 3600}
+SLOW_STOP_S = 3
+MAX_INLINE_BYTES, MAX_STATE_BYTES = 4096, 2**20
+# The size in bytes of a periodic checkpoint, and of the one at a stop.
+STATE_SIZES = {"inline": (MAX_INLINE_BYTES, MAX_INLINE_BYTES), "large": (MAX_STATE_BYTES, MAX_STATE_BYTES),
+               "large_slow_stop": (MAX_STATE_BYTES, MAX_STATE_BYTES), "large_at_stop": (0, MAX_STATE_BYTES),
+               "oversized": (MAX_STATE_BYTES + 1, MAX_STATE_BYTES + 1)}
+STEPS_PER_LARGE_CHECKPOINT = 25
 
 
-def exit_during_outage():
+def get_stop_duration_s(behavior):
+    return math.inf if behavior.endswith("ignore_sigterm") else SLOW_STOP_S if behavior.endswith("slow_stop") else 0
+
+
+def encode_state(task, count, time_us, size):
+    """Returns a checkpoint whose padding depends on its header and on the task, so that any altered byte shows."""
+    header = f"{count} {time_us} {size} "
+    if not size:
+        return header + "."
+    import hashlib  # Most tasks never need it, and it slows their start.
+    return (header + hashlib.shake_128((task + header).encode()).hexdigest(size // 2))[:size]
+
+
+def exit_during_outage(behavior):
     if behavior == "crash" or behavior == "intermittent" and time.time() % 66 < 2.5:
         sys.exit(3)
 
 
-assignment = json.loads(sys.stdin.buffer.readline())
-consumer_port, behavior = assignment["parameters"].split()
-count = int(assignment["checkpoint"] or 0)
-broken_slots_file = os.environ.get("BROKEN_SLOTS_FILE")
-broken_slots = json.loads(pathlib.Path(broken_slots_file).read_text()) if broken_slots_file else []
-if {*broken_slots} & {*assignment["slots"]}:
-    sys.exit(3)
-exit_during_outage()
-time.sleep(LOAD_DURATIONS_S.get(behavior, 0))
-listener = socket.create_server(("127.0.0.1", assignment["port"])) if behavior == "close_port" else None
-signals = []
-signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
-if behavior.startswith("fork"):
-    if os.fork():
-        while not signals:
-            time.sleep(STEP_PERIOD_S)
-        sys.exit()
-    os.setsid()
-consumer = socket.create_connection(("127.0.0.1", int(consumer_port)))
-consumer.sendall(json.dumps(assignment).encode() + b"\n")
-print("edgebid:ready", flush=True)
-while not signals or behavior.endswith("ignore_sigterm"):
-    exit_during_outage()
-    count += 1
-    consumer.sendall(b"%d %d\n" % (time.time_ns() // 1000, count))
+def exit_on_broken_slot(slots):
+    if path := os.environ.get("BROKEN_SLOTS_FILE"):
+        with open(path) as file:
+            if {*json.load(file)} & {*slots}:
+                sys.exit(3)
+
+
+def print_report(text):
     try:
-        os.write(1, b"edgebid:checkpoint %d\n" % count)
-        if behavior == "complete" and count >= FINAL_COUNT:
-            os.write(1, b"edgebid:completed\n")
+        print(f"edgebid:{text}", flush=True)
     except BrokenPipeError:
         pass  # Exiting here would hide a process that outlives its node.
-    if behavior == "exit_once" and count == FINAL_COUNT and assignment["fencing_token"] <= 10001:
-        sys.exit(1)
-    if behavior == "stop" and count == FINAL_COUNT:
-        os.kill(os.getpid(), signal.SIGSTOP)
-    if listener and count == FINAL_COUNT:
-        listener.close()
-        time.sleep(3600)
-    time.sleep(STEP_PERIOD_S)
+
+
+def run_task(assignment):
+    consumer_port, behavior = assignment["parameters"].split()
+    task, state = f"{assignment['origin']}/{assignment['task']}", assignment.pop("checkpoint")
+    count, time_us, size = map(int, state.split()[:3]) if state else (0, 0, 0)
+    assignment.update(checkpoint_count=count, checkpoint_us=time_us,
+                      is_checkpoint_intact=state in ("", encode_state(task, count, time_us, size)))
+    exit_on_broken_slot(assignment["slots"])
+    exit_during_outage(behavior)
+    time.sleep(LOAD_DURATIONS_S.get(behavior, 0))
+    listener = socket.create_server(("127.0.0.1", assignment["port"])) if behavior == "close_port" else None
+    stop_times = []
+    signal.signal(signal.SIGTERM, lambda *_: stop_times.append(time.monotonic() + get_stop_duration_s(behavior)))
+    if behavior.startswith("fork"):
+        if os.fork():
+            while not stop_times:
+                time.sleep(STEP_PERIOD_S)
+            sys.exit()
+        os.setsid()
+    consumer = socket.create_connection(("127.0.0.1", int(consumer_port)))
+    consumer.sendall(json.dumps(assignment).encode() + b"\n")
+    if behavior != "unreported":
+        print_report("ready")
+    periodic_size, final_size = STATE_SIZES.get(behavior, (0, 0))
+    while not stop_times or time.monotonic() < stop_times[0]:
+        exit_during_outage(behavior)
+        count, time_us = count + 1, time.time_ns() // 1000
+        consumer.sendall(b"%d %d\n" % (time_us, count))
+        if periodic_size <= MAX_INLINE_BYTES or count % STEPS_PER_LARGE_CHECKPOINT == 0:
+            print_report("checkpoint " + encode_state(task, count, time_us, periodic_size))
+        if behavior == "complete" and count >= FINAL_COUNT:
+            print_report("completed")
+        if behavior == "exit_once" and count == FINAL_COUNT and assignment["fencing_token"] <= 10001:
+            sys.exit(1)
+        if behavior == "stop" and count == FINAL_COUNT:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        if listener and count == FINAL_COUNT:
+            listener.close()
+            time.sleep(3600)
+        time.sleep(STEP_PERIOD_S)
+    if final_size > MAX_INLINE_BYTES:
+        print_report("checkpoint " + encode_state(task, count, time_us, final_size))
+
+
+if __name__ == "__main__":
+    run_task(json.loads(sys.stdin.buffer.readline()))

@@ -9,6 +9,7 @@ import random as random_module
 import time
 import types
 
+from faults import describe_fault
 from load import CALL_TIMEOUT_S, LoadDriver, describe_call
 from records import read_clock_us
 from surge import SurgeDriver
@@ -108,8 +109,8 @@ class FloodDriver(LoadDriver):
     def _partition_origin(self, site):
         """Keeps the negotiations open, so that the origin reaches its admission limit however fast the host is."""
         time.sleep(1)
-        fault = {"action": "partition", "target": "site", "disk": None, "site": site, "nodes": [], "start_us": read_clock_us()}
         others = [other for other in self.cluster.sites if other != site]
+        fault = describe_fault(site, "partition", "site", None, []) | {"others": others}
         with self.cluster.apply_link_fault("partitions", {"sites": [site], "others": others, "one_way": False}):
             time.sleep(0.9)
         self.faults.append(fault | {"undone_us": read_clock_us(), "end_us": read_clock_us(), "recovered": True})

@@ -1,0 +1,90 @@
+"""Checks what outlasts its request: a move that was answered with `started: false`, and the stop of a cancelled task."""
+
+from event_checks import ENDED_TYPES, parse_time_us
+from records import ANSWER_DEADLINE_US, SECOND_US, compute_percentiles
+
+# From a committed cancel to the end of a task that stops at once.
+CANCEL_DELAY_US = SECOND_US // 2
+# A worker that misses the stop loses its lease after 3 s, and an origin repeats it within 3 s of reaching the host again.
+FAULTY_CANCEL_DELAY_US = 3 * SECOND_US
+
+
+def check_delayed_answer(checker, decision):
+    """Checks an answer with `started: false`."""
+    answer, task_id, record = decision["answer"], decision["task"], checker.record
+    checker.require(answer.get("delay") in ("preparing", "fault") and not answer.keys() & {"fencing_token", "endpoint"},
+                    "format.delayed_answer", decision)
+    is_preparing = answer.get("delay") == "preparing"
+    reservations = [line for line in record.ledgers[answer["site"]] if line["task"] == task_id and line["machine"] is not None
+                    and decision["sent_us"] <= line["time_us"] <= decision["answered_us"]]
+    checker.require(any(line["event"] == "commit" or line["event"] == "hold" and not is_preparing for line in reservations),
+                    "P3.placed_without_reservation", decision, reservations)
+    sites = {decision["site"], answer["site"], *([find_source(checker, decision)] if is_preparing else [])}
+    is_slow = is_preparing and (checker.get_stop_duration_us(task_id) or checker.has_large_state(task_id))
+    checker.require(is_slow or record.describe_faults(decision["sent_us"], decision["answered_us"], sites),
+                    "P3.not_started_without_fault", decision, checker.tasks[task_id])
+    due_us = decision["answered_us"] + checker.get_stop_duration_us(task_id) + ANSWER_DEADLINE_US
+    has_ended = any(event["type"] in ("cancelling", *ENDED_TYPES) and parse_time_us(event) <= due_us for event in checker.events[task_id])
+    # A winner of release 0.2.0 is dropped if the state turns out to be large at the stop.
+    may_be_dropped = checker.has_large_state(task_id) and not record.is_upgraded(answer["site"], decision["sent_us"])
+    if not has_ended and not may_be_dropped and not record.describe_faults(decision["sent_us"], due_us, sites):
+        checker.require(any(run.site == answer["site"] and decision["sent_us"] <= run.start_us <= due_us
+                            for run in checker.executions[task_id]), "P3.prepared_move_late", decision, checker.executions[task_id])
+
+
+def find_source(checker, decision):
+    """Returns the site at which the origin had placed the task before the request, or None."""
+    sites = [event["site"] for event in checker.events[decision["task"]]
+             if event["type"] in ("placed", "resumed") and parse_time_us(event) <= decision["answered_us"]
+             and event["site"] != decision["answer"]["site"]]
+    return sites[-1] if sites else None
+
+
+def check_move_completion(checker, task, view, usage):
+    """Requires the last move that was acknowledged to have started, or to be shown as delayed while no site has room."""
+    moves = [decision for decision in checker.decisions[task["id"]]
+             if decision["op"] != "submit" and decision["answer"]["outcome"] == "placed"]
+    move = max(moves, key=lambda decision: decision["answered_us"], default=None)
+    if not move or move["answer"]["started"]:
+        return
+    city, runs, is_recall = checker.record.city, checker.executions[task["id"]], move["op"] == "recall"
+    destinations = [task["site"]] if is_recall else [site for site in city.sites if site != find_source(checker, move)]
+    is_complete = any(run.site in destinations and run.start_us >= move["sent_us"] for run in runs)
+    # Half the limit leaves room for any measurement margin. In a settled city, only a site over its high watermark sheds.
+    has_room = any(sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2 and usage.fits_site(task, site)
+                   and (is_recall or not usage.list_excess_resources(site)) for site in destinations)
+    checker.require(is_complete or view["delay"] == "fault" and not has_room, "P3.move_dropped", move, view, runs)
+
+
+def check_cancels(checker):
+    excess_ms = []
+    for call in checker.successes["cancel"]:
+        view, stop_duration_us = call["answer"], checker.get_stop_duration_us(call["task"])
+        if view["state"] != "cancelling":
+            checker.require(view["state"] in ENDED_TYPES, "api.cancel_state", call)
+            continue
+        faults = checker.record.describe_faults(call["sent_us"], call["answered_us"], (call["site"], view["site"]))
+        checker.require(faults or stop_duration_us, "api.cancel_state", call, checker.tasks[call["task"]])
+        for run in checker.executions[call["task"]]:
+            if run.end_us > call["answered_us"]:
+                due_us = compute_stop_deadline_us(checker.record, call, run.site) + stop_duration_us
+                excess_ms.append((run.end_us - stop_duration_us - call["answered_us"]) / 1000)
+                checker.require(run.end_us <= due_us, "P2.run_after_cancelling", f"excess_us={run.end_us - due_us}", run, faults, call)
+    checker.findings.figures["work_after_cancelling_ms"] = compute_percentiles(excess_ms)
+
+
+def compute_stop_deadline_us(record, call, host):
+    """Returns when the stop of a cancel must have reached the host's worker. Each fault that is in force by then postpones it."""
+    origin, due_us = call["site"], call["answered_us"] + CANCEL_DELAY_US
+    for fault in sorted(record.faults, key=lambda fault: fault["start_us"]):
+        if fault["start_us"] > due_us:
+            break
+        if fault["action"] == "partition":
+            is_lasting = is_relevant = record.separates_sites(fault, origin, host)
+        else:
+            is_relevant = fault["site"] in (origin, host) and (fault["nodes"] or fault["action"] == "reload")
+            is_lasting = fault["intermittent"] or len(fault["nodes"]) > 1
+        if is_relevant:
+            due_us = max(due_us, fault["undone_us" if is_lasting else "start_us"] + FAULTY_CANCEL_DELAY_US,
+                         fault["end_us"] if is_lasting else 0)
+    return due_us
