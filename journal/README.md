@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Scarce capacity in a large city](scarce-capacity.md)
 - [Selecting bidders within a radius](selection.md)
 - [Admission control and overload](admission-control.md)
+- [One admission queue, and clients last](admission-queue.md)
 - [Handover](handover.md)
 - [Stops that take seconds](long-stops.md)
 - [Moves that no client names](self-management.md)
@@ -17,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Events, history and refusals](events.md)
 - [Transport](transport.md)
 - [Processor time in a burst](burst-cpu.md)
+- [Commits and processor time at a leader](leader-cpu.md)
 - [Throughput of one origin](single-origin.md)
 - [A node's CPU time and memory](node-cpu.md)
 - [Memory when idle and under repeated bursts](node-memory.md)

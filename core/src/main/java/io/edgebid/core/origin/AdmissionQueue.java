@@ -15,7 +15,7 @@ import java.util.TreeSet;
 
 /**
  * An origin's admission control. Requests that do not fit in the {@link AdmissionWindow} wait in order of priority and
- * deadline, and are refused at that deadline (journal/admission-control.md).
+ * deadline, and are refused at that deadline (journal/admission-queue.md).
  */
 public final class AdmissionQueue {
     /** With the window, this takes a burst of 3,500 at once. A longer queue would recognize an overload later. */

@@ -4,7 +4,7 @@ import io.edgebid.core.model.Timing;
 
 /**
  * How many admitted requests an origin may have open. As in delay-based congestion control, a request that was served
- * sooner than {@link #TARGET_DELAY} widens the window, and a slower one narrows it (journal/admission-control.md).
+ * sooner than {@link #TARGET_DELAY} widens the window, and a slower one narrows it (journal/admission-queue.md).
  */
 final class AdmissionWindow {
     /** The time in service beyond two round trips. Any further wait is in the queue, where priority counts. */

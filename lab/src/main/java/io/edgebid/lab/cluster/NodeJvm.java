@@ -22,7 +22,7 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
             "-XX:NewSize=10m",
             // Bounds what one young collection copies, and so its pause (journal/stalls.md).
             "-XX:MaxNewSize=64m",
-            // Reaches that size sooner when an overload begins (journal/admission-control.md).
+            // Reaches that size sooner when an overload begins (journal/admission-queue.md).
             "-XX:NewRatio=1",
             // A survivor is copied once. With empty survivor spaces, the young generation also grows with the old one
             // at every collection, and not only at full ones (journal/single-origin.md).

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Connects the API's event loop to the node's. Connections, TLS, HTTP and JSON then take no time from Raft and the leases,
- * however many clients there are (journal/admission-control.md).
+ * however many clients there are (journal/admission-queue.md).
  */
 final class ServiceBridge implements NodeService {
     private final NodeService node;

@@ -1,0 +1,71 @@
+# One admission queue, and clients last
+
+It replaces the limiter of [admission control](admission-control.md).
+
+## Problem
+
+Release 0.2.0 collapsed when one origin got 8,000 submissions a second, or 4,000 and lost its leader. Its ten admission rules polled, and ignored priority.
+
+## Method
+
+`tools/overload` sends an open-loop load over HTTP/1.1, with a connection for each open request, to the leader of one origin for 12 s. Every task is
+negotiated and runs for 1 s, and every tenth is urgent. The 18 nodes had 8 cores of a 32-core virtual machine (AMD EPYC), and the driver 4 others.
+**Builds and simulations kept that machine's load average at 12 to 107, and each row below is one run.** Only large differences mean anything.
+
+## Each step
+
+Each row includes those above it. A cell is placed per second; late answers; unknown answers.
+
+| Build | 8,000 a second | 4,000 a second, leader killed at 4 s |
+|---|---|---|
+| 0.2.0 | 1,566; 8,889; 23,984 | 2,070; 2,093; 3,763 |
+| The queue alone | 1,433; 587; 11,402 | 3,174; 21; 387 |
+| The API on its own thread, and 128 requests a batch | 3,713; 0; 0, swinging between 271 and 7,956 a second | 3,060; 337; 1,075 |
+| A window of at most 1,024 that halves at most, and no standing queue | 3,440; 0; 1,177, with over 8,192 requests open | 4,000; 0; 0 |
+| Overdue requests refused when an overload begins; 16,384 connections | 4,414; 0; 0 | |
+| The same beside background snapshots and a young generation of at most 64 MiB | 2,837; 0; 0, with a wait of 1,957 ms | 3,752; 0; 0 |
+| The final build | See [performance](../docs/performance.md#overload-at-one-origin) | |
+
+No run restarted a resident task, not even those of 0.2.0: its late answers were reproduced, and its lapsed leases were not. It refused 55% of the urgent requests,
+as of the others.
+
+## What mattered
+
+**The queue alone did not end the collapse.** A profile showed the first leader as a follower, with about two thirds of its thread in HTTP, JSON and
+accepting connections. No rule inside the leader can refuse that work, since a refusal costs the same exchange. So the API has its own thread, and the kernel isolates Raft and the
+leases from it. Netty runs tasks that keep arriving without polling its sockets, so the two threads pass batches as timers.
+
+**Forwarded requests** still arrive on the leader's thread, thousands at once after a failover. They wait in `RequestInbox`, which drops repetitions, and each
+batch takes 128. The gateway's repeats every 400 ms stay: we estimate their cost at 60 ms of an overload's first second, and a lost frame needs them.
+
+**The window** is delay-based, as in TCP Vegas. Its first version had two defects that the queue model did not show:
+
+- It could grow to twice the open requests, and overshot.
+- It shrank to the number still open at each slow answer. Answers arrive in batches, with no admission between them, so one stall emptied it.
+
+**A standing queue uses up the time for a failover.** At 4,000 a second, just above capacity, requests were 800 ms old when the leader died. So a queue that has
+not drained for 1.2 s, or has refused a request, holds requests for only 100 ms, as in CoDel for RPC servers. A burst of 3,000 is over before that. Ordering by that shortened deadline starved the
+older requests, so the order is by age, and an overdue request is refused when it reaches the head.
+
+**A move leaves the window while its task stops**, and a shed's offloads do not overflow the queue. Otherwise a shed of slow tasks, or of over 3,584, would be refused in part.
+
+**The first two seconds are the worst.** Each young collection copies the open requests and their connections: 10 to 13 MiB every 0.3 s, for 20 to 40% of the
+leader's time. A longer wait opens more connections, which lengthens it further. Four changes address that, and the noise hid each one's gain:
+
+- A queue of 2,560, not 4,096.
+- An exchange no longer keeps its request's headers and body.
+- The listener accepts its whole backlog in each pass, not 256 connections.
+- `-XX:NewRatio=1`. In runs of 6 s, the longest wait was 2,530 ms without it, 1,062 with it, 847 without huge pages, and 1,423 with a young generation of 64 MiB from the start.
+
+The heap also passed the limit at which a leader transfers its leadership for a full collection, 5 to 15 s into each overload. That now waits while the heap grows so fast.
+
+## What failed or is unexplained
+
+Three runs of an almost final build failed at load averages of 50 to 68. Two at 8,000 a second stopped for 7 s once about 2 s of requests were open, and one with a killed leader
+had 344 unknown answers. Nearly the same code then passed both loads at a load average of 100, with logging that showed no pause over 260 ms. We suspect the driver, which had left
+thousands of ports in TIME_WAIT and read only 256 responses for each batch of sends. It now does neither and prints its own lag, but **the cause was not confirmed**.
+
+## Limits
+
+The API's thread needs about 60 µs a request, and is stopped by the same collections. We expect it to saturate a little above 10,000 a second at one node, and answers are then late.
+The load of a whole saturated host (`--shape sustained` on 3 cores) was not measured again.
