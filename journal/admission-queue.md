@@ -68,4 +68,6 @@ thousands of ports in TIME_WAIT and read only 256 responses for each batch of se
 ## Limits
 
 The API's thread needs about 60 µs a request, and is stopped by the same collections. We expect it to saturate a little above 10,000 a second at one node, and answers are then late.
+Syncs block the event loop, so a slow disk also makes timers late and lets the window fall to 12. With syncs that averaged 40 ms, origins that got 44 requests
+a second refused 204 and 180 of 800. That was not compared with 0.2.0, which has the same minimum.
 The load of a whole saturated host (`--shape sustained` on 3 cores) was not measured again.
