@@ -267,7 +267,7 @@ class HealthTest extends AbstractProtocolTest {
             assertThat(city.listExecutions(id)).hasSize(10);
             assertThat(city.getTask(ORIGIN, id).getFailureCount()).isEqualTo(10);
             assertThat(city.listExecutions(id).stream().map(Execution::site).distinct())
-                    .hasSizeGreaterThan(1);
+                    .hasSizeBetween(2, 3);
         }
 
         sites.forEach(site -> injectFault(site, (_, _) -> false));
