@@ -45,6 +45,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Audit of limits, assumptions and defaults](audit.md)
 - [Alerts that last as long as their fault](alert-duration.md)
 - [Backup and restore](backup-and-restore.md)
+- [Checkpoints of up to 1 MiB](large-checkpoints.md)
 - [Stalls of a leader with many tasks](stalls.md)
 - [Changes that emptied or stopped a site](city-identity.md)
 - [Freed capacity goes by priority](claims.md)
