@@ -72,7 +72,18 @@ Only 1 to 4 of 2,000 seeds crashed a node around a prepare, so the steps of a ha
 
 ## Real processes
 
-MEASUREMENTS
+`SlowStopTest` runs 4 nodes on default settings, and Python tasks that write 1 MiB after a 3 s stop. One task is offloaded, drained from its site and from its machine,
+and its node and then the whole city get SIGTERM. Each execution verifies every byte that it gets. The runs with 300 tasks shared 32 cores with other work, at a load average of 50 to 90:
+
+| 300 tasks | Runs | Result |
+|---|---|---|
+| Offloaded at once: the last answer | 3 | 1,050, 1,063 and 1,087 ms, all `preparing` |
+| The same: all ready at the winner, with their state | 3 | 15.3, 16.4 and 16.5 s |
+| Drained back, 30 at a time | 2 | 40 s in one. In the other, 17 tasks took one epoch more than needed, and lost nothing |
+| SIGTERM to the node that ran them all | 1 | Ready on other machines after 14.8 s, with their state |
+
+We did not catch the cause of those 17. One rule would have that effect: a move was refused if its source's reply was overdue, although the source was stopping the task. A test showed
+that, and now only a requested move is refused for it.
 
 ## Slack in the deadlines
 

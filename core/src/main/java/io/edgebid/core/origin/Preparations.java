@@ -38,10 +38,10 @@ final class Preparations {
         this.writer = writer;
     }
 
-    /** A silent source may never have heard of the move, so its task is better left alone. */
-    boolean canPrepare(TaskRecord task) {
+    /** A client is told that a task on a silent host has not moved. Any other move waits, since that host may be stopping it. */
+    boolean canPrepare(TaskRecord task, boolean requested) {
         return context.getLedger().hasFormat(3)
-                && !hosts.isSilent(task.getPlacement().getSite());
+                && !(requested && hosts.isSilent(task.getPlacement().getSite()));
     }
 
     /** Commits the decision for a task that is still stopping. {@link RequestTimer} answers an {@code early} one. */

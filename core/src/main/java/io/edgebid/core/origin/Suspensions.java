@@ -127,7 +127,7 @@ final class Suspensions {
                 || context.getAge(move.startNanos) >= Timing.START_DEADLINE
                 || !origin.isSettled(task)
                 || findRefusalReason(move, task, winner) != null
-                || !origin.getPreparations().canPrepare(task)) {
+                || !origin.getPreparations().canPrepare(task, move.request != null)) {
             return false;
         }
         moves.accept(move, new Preparing(winner), winner);
@@ -194,7 +194,7 @@ final class Suspensions {
     /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */
     boolean isBlockedByMachine(Move move, TaskRecord task) {
         return isOnSilentMachine(task)
-                && (move.request == null || !origin.getPreparations().canPrepare(task));
+                && (move.request == null || !origin.getPreparations().canPrepare(task, /* requested= */ true));
     }
 
     /** Unlike a machine that is only slow, this one is not worth waiting for before the move is prepared. */

@@ -11,6 +11,8 @@ import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_TASK_BUSY;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_RUNNING;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
+import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
@@ -154,6 +156,20 @@ class LongStopTest extends AbstractLongStopTest {
                 .extracting(DrainView::getRemainingTaskCount, DrainView::getBlockedTaskCount)
                 .containsExactly(1, 0);
         city.advanceMillis(2000);
+        assertMovedOnce(HOST, ORIGIN);
+    }
+
+    @Test
+    void drainStopsTheTaskOnceAlthoughItsHostRepliesLate() {
+        startTaskAtHost(createSiteWithOneWorker(ORIGIN, 1));
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        city.recordFrames(hasMessage(SiteMessage::hasSuspend)).awaitFrame();
+
+        CityFixture.FrameCapture replies = city.interceptFrames(isFrom(HOST).and(isTo(ORIGIN)));
+        city.advanceMillis(1400);
+        replies.deliverFrames();
+        city.advanceMillis(STOP_MILLIS);
+
         assertMovedOnce(HOST, ORIGIN);
     }
 
