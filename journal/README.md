@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The process executor](process-executor.md)
 - [Raft library](raft-library.md)
 - [Voter restarts](voter-restarts.md)
+- [Replacing a failed leader quickly](fast-failover.md)
 - [Events, history and refusals](events.md)
 - [Transport](transport.md)
 - [Processor time in a burst](burst-cpu.md)

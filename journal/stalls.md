@@ -59,3 +59,20 @@ A tick now clears, restarts and reports at most 1,000 tasks each.
 
 The limit for a list is 3 MiB rather than less, since a connection to another site queues only 1 MiB behind its first frame: smaller parts would lose what one frame carried before.
 The simulated network now rejects an oversized frame, so every simulation checks the limit. Without the limits, `FrameSizeTest` fails on a command and a report of 5.6 MB.
+
+## Result
+
+The same load on 6 cores of a shared machine, one run of each build:
+
+| | 7aebb24 | Now |
+|---|---|---|
+| Longest stall of the leader, ms | 738 | 134 |
+| Longest wait, ms; `unknown` answers | 1,902; 8 | 236; 0 |
+| Leader changes without a fault | 3 | 0 |
+| From starting the processes again until all tasks run | Not ready after 60 s | 28 s, with one leader |
+| Largest resident size before the restart, MiB | 813 | 755 |
+
+The recovery leaves so much garbage that the nodes reach 1.4 GiB before they collect it. When the leader was then killed, its successor stalled once for 464 ms.
+
+`tools/soak` with 300 tasks per origin passed in 30 minutes with no change of leader. Its largest node had 246 MiB in the middle third and 254 in the last, and
+the collections that we read took 84 to 154 ms. About 1% of its offloads were refused as `task_busy`; one that we traced was placed elsewhere by its site's own move.
