@@ -59,6 +59,8 @@ The simulated test then placed all 300, with stops of 0.5 s and of 3 s.
 **SIGTERM to a whole site** still lost checkpoints: the voters without tasks exited at once, and the others' leases ended. The leader now says while any worker is
 handing over, and a voter exits 0.3 s after it last heard that. Nodes that get their signals further apart than that can still lose their quorum.
 
+**A slow task delayed its neighbors.** At SIGTERM, a task that fitted on no other machine was returned to its origin only once the lease was released, after the slowest stop. It is now returned at once.
+
 **The random simulation** found no safety violation with stops of up to 20 s. Its failures were these:
 
 | Failure | Cause |

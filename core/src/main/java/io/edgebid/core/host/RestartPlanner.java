@@ -61,6 +61,8 @@ final class RestartPlanner {
         }
         if (!fits
                 || workers.isDead(reservation.getMachine())
+                // Its lease lasts until its slowest task has stopped.
+                || workers.isShuttingDown(reservation.getMachine())
                 || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
             reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
         } else if (workers.isAvailable(reservation.getMachine())

@@ -165,7 +165,9 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
     /** A placement by policy or after a fault answers no request, but the limit binds it too. */
     private void checkUnrequestedPlacements(TaskTimeline task, Submit submit) {
         for (Reservation hold : task.reservations()) {
+            // A move between two machines of a host is reserved under the name of that host.
             if (hold.isConfirmedHold()
+                    && !hold.site().equals(hold.line().origin())
                     && task.requests().stream()
                             .noneMatch(request ->
                                     hold.site().equals(request.answer().host())

@@ -120,6 +120,14 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(source -> !source.isHold()
                                 && wait.overlaps(new Interval(source.getStartUs(), source.getEndUs()))
                                 && run.isDisrupted(origin, source.site(), wait))
+                || task.findExecutionBefore(wait.startUs())
+                        .filter(source -> source.stopReason() == null
+                                && run.getFaults()
+                                        .hasCrash(
+                                                source.site(),
+                                                source.machine(),
+                                                new Interval(source.endUs(), wait.endUs())))
+                        .isPresent()
                 || (run.getMaxStopUs() > 0
                         && task.executions().stream()
                                 .anyMatch(source -> !source.site().equals(host)

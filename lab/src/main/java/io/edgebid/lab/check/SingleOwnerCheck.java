@@ -100,7 +100,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             return answeredUs;
         }
         long slowStopUs = Math.max(0, run.getMaxStopUs() - QUICK_STOP_US);
-        if (!run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs))) {
+        if (!run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs + slowStopUs))) {
             // An execution that started during the cancel had no time to stop.
             return slowStopUs
                     + (execution.startUs() > cancel.scheduledUs()
@@ -114,7 +114,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             outages.add(new Outage(outage.scheduledUs(), outage.appliedUs(), Math.min(outage.endUs(), latestEndUs)));
         }
         outages.sort(Comparator.comparingLong(Outage::scheduledUs));
-        return slowStopUs + Outage.extendDeadline(answeredUs, MAX_DELIVERY_US, outages);
+        return Outage.extendDeadline(answeredUs, MAX_DELIVERY_US + slowStopUs, outages);
     }
 
     private void checkCompletion(TaskTimeline task) {

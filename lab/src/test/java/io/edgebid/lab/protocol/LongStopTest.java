@@ -266,6 +266,24 @@ class LongStopTest extends AbstractLongStopTest {
     }
 
     @Test
+    void shutdownReturnsAQuickTaskWithoutWaitingForASlowOne() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 2))
+                .addSites(HOST)
+                .startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.getNode(ORIGIN, WORKER).getProcessModel().setStopNanos(Timing.fromMillis(STOP_MILLIS));
+        city.submitTask(ORIGIN, createTask("slow"));
+
+        city.getNode(ORIGIN, WORKER).shutDown();
+        city.advanceMillis(1000);
+
+        assertRunningAt(TASK, HOST);
+        city.advanceMillis(STOP_MILLIS);
+        assertRunningAt("slow", HOST);
+    }
+
+    @Test
     void shutdownOfAWholeSiteKeepsItsQuorumUntilTheTaskHasStopped() {
         startTaskBesideFreeMachine();
 

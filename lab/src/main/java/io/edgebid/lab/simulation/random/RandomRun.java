@@ -7,6 +7,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.negotiation.NegotiationPolicy.Addressing;
 import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City;
@@ -119,6 +120,11 @@ public record RandomRun(
                 city.getEvents().advanceTime(extensionNanos);
             }
             if (maxStopNanos > QUICK_STOP_NANOS) {
+                // Only a leak cannot be told yet, from the capacity of an automatic move that is still in progress.
+                city.getEvents().advanceTime(2 * maxStopNanos);
+                Checker.findViolations(city.createRecord(history, faults.getQuorumOutages())).stream()
+                        .filter(violation -> violation.rule() != Rule.CAPACITY_LEAK)
+                        .forEach(violation -> failures.add(violation.toString()));
                 failures.addAll(settling.runUntilSettled(history));
             }
             RunRecord record = city.createRecord(history, faults.getQuorumOutages());
