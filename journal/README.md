@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Transport](transport.md)
 - [Processor time in a burst](burst-cpu.md)
 - [Commits and processor time at a leader](leader-cpu.md)
+- [Less work per placement](placement-cpu.md)
 - [Throughput of one origin](single-origin.md)
 - [A node's CPU time and memory](node-cpu.md)
 - [Memory when idle and under repeated bursts](node-memory.md)
