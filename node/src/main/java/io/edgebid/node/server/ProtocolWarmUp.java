@@ -69,11 +69,26 @@ final class ProtocolWarmUp implements EventLoop {
 
     private void runRound(int round) {
         String prefix = round + "-";
-        sendBatch(index -> ClientRequest.newBuilder()
-                .setSubmit(SubmitTask.newBuilder().setSpec(createTask(prefix + index, index))));
-        sendBatch(index -> ClientRequest.newBuilder().setOffloadTaskId(prefix + index));
+        sendBatch(
+                TASKS_PER_ROUND,
+                index -> ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder().setSpec(createTask(prefix + index, index))));
+        sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setOffloadTaskId(prefix + index));
         events.advanceTime(RUNNING_TIME);
-        sendBatch(index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
+        sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
+        makeRoom(prefix + "room-");
+    }
+
+    /** The second task can run only at the origin, which must first move the other away. */
+    private void makeRoom(String prefix) {
+        for (TaskSpec.Builder task :
+                List.of(createTask(prefix + 0, 0), createTask(prefix + 1, 0).setLatencyLimitMs(0.01))) {
+            sendBatch(
+                    1,
+                    _ -> ClientRequest.newBuilder()
+                            .setSubmit(SubmitTask.newBuilder().setSpec(task)));
+        }
+        sendBatch(2, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
     }
 
     /** Tasks fit best on the last node, which does not lead, so that its commands and reports are serialized. */
@@ -124,14 +139,14 @@ final class ProtocolWarmUp implements EventLoop {
                 () -> nodes.values().stream().allMatch(node -> node.getStatus().ready()), TIMEOUT);
     }
 
-    private void sendBatch(IntFunction<ClientRequest.Builder> createRequest) {
+    private void sendBatch(int requestCount, IntFunction<ClientRequest.Builder> createRequest) {
         List<ClientReply> replies = new ArrayList<>();
         Node gateway = requireNonNull(nodes.get(new NodeId(SITES.getFirst().id(), 1)));
-        for (int index = 0; index < TASKS_PER_ROUND; index++) {
+        for (int index = 0; index < requestCount; index++) {
             ClientRequest request = createRequest.apply(index).build();
             execute(() -> gateway.handleRequest(request, replies::add));
         }
-        events.runUntil(() -> replies.size() == TASKS_PER_ROUND, TIMEOUT);
+        events.runUntil(() -> replies.size() == requestCount, TIMEOUT);
         placedCount += (int)
                 replies.stream().filter(reply -> reply.getAnswer().getStarted()).count();
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ProtocolWarmUpTest {
     @Test
     void placesEverySubmissionAndSomeOffloads() {
-        int submissionCount = JitWarmUp.ROUND_COUNT * 3;
+        int submissionCount = JitWarmUp.ROUND_COUNT * 5;
 
         assertThat(ProtocolWarmUp.exerciseProtocol(NegotiationPolicy.DEFAULT, /* recorded= */ true))
                 .isGreaterThan(submissionCount);
