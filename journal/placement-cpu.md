@@ -20,7 +20,16 @@ Profiles are `perf` samples of 10 sites on 3 or 4 cores. No run had a violation.
 | One tick for periodic work | 51.8, 34.6 | 326, 185 | 10.5, 9.4 | 35, 36 | 2.9, 2.5 |
 | No heartbeat after an append; the run record in the warm-up | 40.7, 36.2 | 208, 228 | 15.0, 10.7 | 37, 36 | 1.9, 1.7 |
 
-RESULTS
+All changes together, on 30 sites (90 processes, 750 requests) and 8 cores, one build at a time. The later builds also have 20 minutes of
+other commits, among them the client's failure detector. No site changed its leader in any of these runs.
+
+| Build | Per node in 1.2 s, ms | p99, ms | Placed share | Idle event loop, ms/s | C1 in the burst, ms |
+|---|---|---|---|---|---|
+| Before | 63.2, 60.3 | 469, 443 | 99.4% | 22.2, 20.6 | 3.8, 3.7 |
+| Without making room in the warm-up | 57.2, 66.6* | 413, 497* | 99.4, 99.3% | 15.5, 18.5* | 3.8, 5.0* |
+| **All** | 50.0, 53.6* | 311, 355* | 99.2, 99.3% | 13.8, 16.9* | 1.5, 2.3* |
+
+\* With `perf` attached. The last two rows differ by more than their compilations explain, so some of that is the host's noise.
 
 ## TLS without Netty's handler
 
@@ -58,6 +67,9 @@ From the JVM's logs, per node in the first 0.7 s, one run each:
 | Before (8 sites, earlier bidder selection) | 13.5 | 0.25 | 4.6 | The run record, 44%; file writes, 12% |
 | The run record in the warm-up | 8.7 | 0.8 | 3.4 | Tombstones, awards and revised declines read from the jar; then the class loader itself compiled |
 | A scratch log on the real disk; every class of `core` in the AOT cache | 2.0 | 0 | 1.1 | Scattered |
+
+The 30-site city is contended enough that its origins make room, which the smaller ones never did: 10.7 compilations per node, and C1 took 10% of the
+burst. With one eviction in each round of the warm-up there were 5.3, mostly of lease generations and the choice among several tasks.
 
 A compilation costs about 0.35 ms on a cold core, however small the method. The move states, the admission queue and the checkpoint gate
 were already covered by the warm-up.
