@@ -23,6 +23,8 @@ final class RunningExecution {
     /** Set once the worker has asked the execution to end. */
     @Nullable
     StopReason stopReason;
+    /** A cancellation can follow a stop for another reason. */
+    boolean cancelled;
 
     private final CheckpointWriter checkpoints;
     private final RunningTime runningTime;
@@ -104,7 +106,7 @@ final class RunningExecution {
                 .build();
     }
 
-    /** Returns null until the execution has ended and its last state is written. */
+    /** Returns null until the execution has ended and its last state, if another may continue from it, is written. */
     @Nullable
     ExecutionStatus describeEnd(long nowNanos) {
         TaskExecutor.Progress progress = getProgress();
@@ -114,16 +116,16 @@ final class RunningExecution {
         }
         boolean completed = stopReason == StopReason.STOP_REASON_COMPLETED
                 || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
-        // Nothing continues from a completed task, so it does not wait for a blob.
-        boolean stateOmitted = completed && progress.state().size() > Checkpoints.MAX_INLINE_BYTES;
-        if (!stateOmitted && !checkpoints.takeState(progress.state(), nowNanos)) {
+        ExecutionStatus.Builder status = createStatus(progress, revision + 1);
+        if (completed || cancelled) {
+            // Nothing continues from it, so it neither waits for a blob nor names one, for which the leader would wait.
+            boolean inline = progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
+            status.setCheckpoint(runningTime.createCheckpoint(inline ? progress.state() : ByteString.EMPTY));
+        } else if (checkpoints.takeState(progress.state(), nowNanos)) {
+            status.setCheckpoint(checkpoints.createCheckpoint(runningTime));
+        } else {
             return null;
         }
-        ExecutionStatus.Builder status = createStatus(progress, revision + 1)
-                .setCheckpoint(
-                        stateOmitted
-                                ? runningTime.createCheckpoint(ByteString.EMPTY)
-                                : checkpoints.createCheckpoint(runningTime));
         if (completed) {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_COMPLETED)
                     .setAssignment(assignment.toBuilder().clearCheckpoint());

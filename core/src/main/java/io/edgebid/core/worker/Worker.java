@@ -296,6 +296,7 @@ public final class Worker {
                             .build()));
             return;
         }
+        execution.cancelled |= reason == StopReason.STOP_REASON_CANCELLED;
         if (execution.stopReason == null) {
             execution.advance(nowNanos, getExpiryNanos(execution.siteLease));
             execution.stopReason = reason;

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkerTest {
     private static final long INCARNATION = 42;
@@ -223,6 +225,38 @@ class WorkerTest {
         assertThat(worker.listBlobs()).containsExactly(blobs.addState(LARGE_STATE));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STOP_REASON_CANCELLED", "STOP_REASON_SUSPENDED", "STOP_REASON_SHUTDOWN"})
+    void cancellationIsReportedWithoutWaitingForABlob(StopReason firstReason) {
+        worker.handleCommand(
+                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        executions.getFirst().state = LARGE_STATE;
+
+        worker.handleCommand(createStop(2, firstReason), 1);
+        worker.handleCommand(createStop(3, StopReason.STOP_REASON_CANCELLED), 2);
+
+        ExecutionStatus status = reports.getLast().getExecutions(0);
+        assertThat(status.getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STOPPED);
+        assertThat(status.getCheckpoint().hasBlob()).isFalse();
+    }
+
+    @Test
+    void completionIsReportedWhileAPeriodicBlobIsBeingWritten() {
+        worker.handleCommand(
+                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        ManualExecution execution = executions.getFirst();
+        execution.state = LARGE_STATE;
+        worker.step(fromMillis(1000));
+
+        execution.state = ByteString.copyFromUtf8("result");
+        execution.phase = ExecutionPhase.EXECUTION_PHASE_COMPLETED;
+        worker.step(fromMillis(1100));
+
+        ExecutionStatus status = reports.getLast().getExecutions(0);
+        assertThat(status.getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        assertThat(status.getCheckpoint().getState()).isEqualTo(execution.state);
+    }
+
     @Test
     void largeStateIsAnErrorUnderALeaderThatStoresNoBlobs() {
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
@@ -275,6 +309,13 @@ class WorkerTest {
 
     private Assignment.Builder createLargeAssignment() {
         return ASSIGNMENT.toBuilder().setCheckpoint(Checkpoint.newBuilder().setBlob(blobs.addState(LARGE_STATE)));
+    }
+
+    private static WorkerCommand createStop(long sequenceNumber, StopReason reason) {
+        return createGrant(sequenceNumber, 0)
+                .setBlobsAccepted(true)
+                .addStops(StopExecution.newBuilder().setExecutionId(1).setReason(reason))
+                .build();
     }
 
     private static WorkerCommand.Builder createGrant(long sequenceNumber, int startMs) {
