@@ -19,7 +19,10 @@ final class HeapTrimmer {
     /** Voters grow alike, and two that pause together stop the site's commits. */
     private static final long CHECK_JITTER = CHECK_INTERVAL / 2;
 
-    /** Collecting this takes up to about 150 ms, which an idle leader's followers tolerate. */
+    /**
+     * Collecting this usually takes up to about 150 ms, which an idle leader's followers tolerate. Where tasks print
+     * checkpoints of 1 MiB it recurs, and took 80 to 285 ms for 45 to 130 MB (docs/replication.md#limits).
+     */
     private static final long MAX_SMALL_HEAP_BYTES = 256L << 20;
 
     /** Clients and other sites use a former leader until they have heard of its successor. */
