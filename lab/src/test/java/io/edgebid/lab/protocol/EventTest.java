@@ -53,7 +53,7 @@ class EventTest extends AbstractProtocolTest {
     @Test
     void historyFollowsATaskFromSubmissionToCompletion() {
         city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
-        Answer submitted = city.submitTask(ORIGIN, createTask(TASK).setDurationMs(2000));
+        Answer submitted = city.submitTask(ORIGIN, createTask(TASK).setDurationMs(4000));
         Answer offloaded = city.offloadTask(ORIGIN, TASK);
         city.advanceMillis(10_000);
 
@@ -65,6 +65,7 @@ class EventTest extends AbstractProtocolTest {
                         EVENT_KIND_STARTED,
                         EVENT_KIND_PLACED,
                         EVENT_KIND_STARTED,
+                        EVENT_KIND_READY,
                         EVENT_KIND_COMPLETED);
         List<EventDetails> details = listHistoryDetails();
         assertThat(List.of(details.get(1), details.get(3)))

@@ -227,8 +227,16 @@ class RegressionTest {
         city.partitionSites("b");
         city.advanceMillis(1250);
 
-        city.getLeader("a").kill();
-        city.runUntil(() -> city.getSimulation().findLeader("a").isPresent(), 500);
+        // The answer becomes overdue while there is no leader.
+        SimulatedNode leader = city.getLeader("a");
+        List<SimulatedNode> followers = city.listNodes("a").stream()
+                .filter(node -> !node.equals(leader))
+                .toList();
+        followers.forEach(SimulatedNode::pause);
+        leader.kill();
+        city.advanceMillis(200);
+        followers.forEach(SimulatedNode::resume);
+        city.runUntil(() -> city.getSimulation().findLeader("a").isPresent(), 300);
         city.runUntil(offload::isDone, 50);
 
         assertThat(city.awaitAnswer(offload).getSite()).isEqualTo("b");
