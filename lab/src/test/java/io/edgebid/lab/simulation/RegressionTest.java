@@ -228,14 +228,11 @@ class RegressionTest {
         city.advanceMillis(1250);
 
         // The answer becomes overdue while there is no leader.
-        SimulatedNode leader = city.getLeader("a");
-        List<SimulatedNode> followers = city.listNodes("a").stream()
-                .filter(node -> !node.equals(leader))
-                .toList();
-        followers.forEach(SimulatedNode::pause);
-        leader.kill();
+        FrameCapture votes = city.interceptFrames(
+                CityFixture.isTo("a").and(transmission -> transmission.frame().hasReplication()));
+        city.getLeader("a").kill();
         city.advanceMillis(200);
-        followers.forEach(SimulatedNode::resume);
+        votes.deliverFrames();
         city.runUntil(() -> city.getSimulation().findLeader("a").isPresent(), 300);
         city.runUntil(offload::isDone, 50);
 
