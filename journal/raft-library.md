@@ -61,6 +61,7 @@ These were found in the trials or by reading the source, and have no separate me
 | Behavior | Response |
 |---|---|
 | Exceptions from the state machine, transport and futures are caught | `GuardedLoop` stops all writes, sends and callbacks at the first one |
+| An entry that is appended while a leadership check is unanswered waits for the next heartbeat, up to 100 ms | The response sends it. A trace of a new leader's first answer showed this |
 | A rejected append does not stop later ones | Any failure ends the leadership; a transfer ends it first |
 | A full log has no room for a new leader's entry | 1,024 pending entries are allowed, and 16 are used |
 | A snapshot response can have a null target | It is dropped |

@@ -90,12 +90,28 @@ final class RaftTransport implements Transport {
         RaftPacket corrected =
                 packet.getType() == RaftPacket.Type.APPEND_FAILURE ? rewindNextIndex(state, sender, packet) : packet;
         node.handle(PacketCodec.decodeMessage(sender, corrected, nowNanos));
+        if (packet.getType() == RaftPacket.Type.APPEND_SUCCESS) {
+            sendWaitingEntries(node, sender);
+        }
+    }
+
+    /** After a response that acknowledges no new entry, MicroRaft would leave later entries to the next heartbeat. */
+    private static void sendWaitingEntries(RaftNodeImpl node, Endpoint sender) {
+        FollowerState follower = findFollower(node.state(), sender);
+        if (follower != null && follower.nextIndex() <= node.state().log().lastLogOrSnapshotIndex()) {
+            // It sends nothing while another request is unanswered.
+            node.sendAppendEntriesRequest(sender);
+        }
+    }
+
+    private static @Nullable FollowerState findFollower(RaftState state, Endpoint endpoint) {
+        LeaderState leader = state.leaderState();
+        return leader == null ? null : leader.getFollowerStateOrNull(endpoint);
     }
 
     /** Continues from the follower's commit index, where MicroRaft would go back one entry per round trip. */
     private static RaftPacket rewindNextIndex(RaftState state, Endpoint sender, RaftPacket failure) {
-        LeaderState leader = state.leaderState();
-        FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(sender);
+        FollowerState follower = findFollower(state, sender);
         if (follower == null || failure.getTerm() != state.term() || failure.getLogIndex() != follower.nextIndex()) {
             return failure;
         }

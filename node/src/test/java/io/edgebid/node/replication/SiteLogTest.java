@@ -46,6 +46,18 @@ class SiteLogTest {
     }
 
     @Test
+    void sendsAnAppendThatFollowsALeadershipCheckWithoutWaitingForAHeartbeat() {
+        SimulatedNode leader = awaitIdleLeader();
+        for (int round = 0; round < 10; round++) {
+            leader.replica.confirmLeadership(() -> {});
+            leader.replica.appendEntry(0, () -> {});
+            site.runUntil(10, () -> leader.replica.inFlightCount == 0);
+            site.runFor(30);
+        }
+        assertThat(leader.replica.entryCount).isEqualTo(13);
+    }
+
+    @Test
     void restartsTermWithoutTimeout() {
         SimulatedNode leader = awaitIdleLeader();
         leader.log.restartTerm();
