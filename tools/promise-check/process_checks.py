@@ -3,7 +3,7 @@
 import itertools
 import json
 
-from event_checks import parse_time_us
+from event_checks import get_cause, parse_time_us
 from records import SECOND_US, group_by
 
 MAX_CRASH_LOSS_US = 10 * SECOND_US
@@ -71,8 +71,12 @@ def check_succession(checker, reports):
 def check_state_loss(checker, run, earlier, later):
     """Requires a planned stop to lose nothing, and a crash at most 10 s of work."""
     record, figures = checker.record, checker.findings.figures
-    if checker.has_large_state(run.task) and not record.is_upgraded(run.site, run.start_us):
-        return  # Release 0.2.0 drops a checkpoint of over 4,096 bytes.
+    # A host of release 0.2.0 drops a state of over 4,096 bytes, and such an origin cannot pass it on to a recovery.
+    was_recovered = any(get_cause(event) == "recovery" and earlier["end_us"] <= parse_time_us(event) <= later["start_us"]
+                        for event in checker.events[run.task])
+    if checker.has_large_state(run.task) and not all(
+            record.is_upgraded(site, run.start_us) for site in (run.site, *[later["origin"]] * was_recovered)):
+        return
     faults = record.describe_faults(earlier["end_us"], later["start_us"], (run.site, later["origin"]))
     if run.stop_reason in ("suspended", "shutdown") and not any(
             may_lose_report(record, fault, run, later["origin"]) for fault in record.find_faults(earlier["end_us"], later["start_us"])):
