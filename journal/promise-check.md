@@ -486,3 +486,38 @@ Twenty sessions with seeds 800 to 819, each on its own 8-core virtual machine. S
 The tasks ran up to 0.5 s too long because a node's event loop stalled once, 15 to 18 s after its start, and a gap between steps is not running time. The stalls
 were 287 to 736 ms in all five runs that were examined, and 299 to 356 ms in one of three runs of release 0.1.0. They are not garbage collections: no safepoint
 exceeded 187 ms. The cause is open; a blocking sync is the next suspect. The rule is unchanged.
+
+## Ninth check: release 0.3.0
+
+The checker had written none of the product. The rules came from the docs.
+
+| Promise | Session rules | Cases of `statuses` |
+|---|---|---|
+| `preparing` means that the winner has committed the capacity, and needs a slow stop, a large state or a fault | `P3.placed_without_reservation`, `P3.not_started_without_fault`, `format.delayed_answer` | |
+| Only a fault or a failed preparation changes a prepared move's site | `P3.prepared_move_late`, `P3.move_dropped` | `delayed_moves` |
+| A task may take `stop_timeout_ms` to stop, and no longer | `P2.run_after_cancelling`, `recovery.shutdown` | |
+| A planned stop loses no byte of up to 1 MiB, and a crash at most 10 s | `process.checkpoint_lost`, `process.checkpoint_altered`, `process.crash_loss` | |
+| A state over the limit shows, and prevents planned moves | `api.reason.checkpoint_too_large` | `oversized_checkpoint` |
+| Readiness is explicit, and running time starts there | `status.ready_without_work`, `api.duration_not_carried` | `readiness` |
+| Penalties and quarantines end, and refuse no submission, recall or drain | `health.submission_refused`, `policy.not_returned` | `broken_*`, `camera_outage` |
+| The admission queue refuses only under load, and the least urgent first | `api.reason.overloaded`, `policy.admission_priority` | |
+| A killed leader is replaced without waiting for its timeout | `recovery.failover` | |
+| Releases 0.2.0 and 0.3.0 share a city and a site | All, under `--upgrade-from` | |
+
+`damage` has a damage for each new session rule. It detected 87 of 88 on the record of seed 1004 and all but one on that of 1026; each
+record detected the one that the other missed.
+
+### Exceptions
+
+| Rule | Change |
+|---|---|
+| Work after `cancelling` | Was unbounded. It ends within the task's stop and 0.5 s, or 3 s after a fault that kept the stop from its worker |
+| `status.ready_without_work` | 2.5 s after a fault, not 4 s |
+| `P3.move_dropped` | Room counts at every site that is not over its high watermark. Before, only room under the low one did |
+| `process.checkpoint_lost` | Was excused by almost any fault of the last 8 s at three sites. Now only by one at the source's machine or quorum, or between source and origin, before the restart. A process that was not killed may not lose even one step |
+| The pause in which a stale disk is copied | Is recorded as a fault, and skipped if no fault needs such a disk |
+| `preparing` and `cancelling` without a fault | **Added** for a task that is slow to stop, and `preparing` for a large state. Neither fits in 2 s |
+| `policy.not_returned` | **Added**: not during the documented penalty of a failed task. That explains its reports for `exit_once` |
+| A large state during an upgrade | **Added**: a host or an origin of 0.2.0 cannot hold it, and a winner of 0.2.0 is dropped if the state turns out large |
+| `P4.unacknowledged_move` | Accepts `make_room` at a site without watermarks. The check was wrong, and faults had hidden that |
+| `api.duration_not_carried` | Measures a process by its own reports, so its exit no longer counts. The limit is unchanged |
