@@ -519,5 +519,6 @@ record detected the one that the other missed.
 | `preparing` and `cancelling` without a fault | **Added** for a task that is slow to stop, and `preparing` for a large state. Neither fits in 2 s |
 | `policy.not_returned` | **Added**: not during the documented penalty of a failed task. That explains its reports for `exit_once` |
 | A large state during an upgrade | **Added**: a host or an origin of 0.2.0 cannot hold it, and a winner of 0.2.0 is dropped if the state turns out large |
+| `events.change_without_event`, `status.counts` | **Added, and avoidable**: after the `placed` event of a prepared move, the task may turn `pending` and cease to be unreachable without an event. An event at the cut-over would remove it |
 | `P4.unacknowledged_move` | Accepts `make_room` at a site without watermarks. The check was wrong, and faults had hidden that |
 | `api.duration_not_carried` | Measures a process by its own reports, so its exit no longer counts. The limit is unchanged |

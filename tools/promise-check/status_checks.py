@@ -16,7 +16,8 @@ READY_DELAY_US = 2_500_000
 STATES_BY_TYPE = {"started": {"running"}, "ready": {"running"}, "not_ready": {"running", "pending"},
                   **dict.fromkeys(("placed", "resumed", "pending", "failed"), {"pending"}),
                   **{state: {state} for state in ("cancelling", *ENDED_TYPES)}}
-Status = collections.namedtuple("Status", "states is_ready unreachable_site")
+# No event marks the cut-over of a prepared move, which also ends the unreachability of its source.
+Status = collections.namedtuple("Status", "states is_ready unreachable_site is_prepared", defaults=[False])
 NO_STATUS = Status(set(), False, None)
 
 
@@ -24,15 +25,17 @@ def apply_event(checker, status, event):
     """Returns the status that a client who only follows the events would infer."""
     kind = event["type"]
     if kind in ("host_unreachable", "host_reachable"):
-        return Status(status.states, False, event["site"] if kind == "host_unreachable" else None)
+        return status._replace(is_ready=False, unreachable_site=event["site"] if kind == "host_unreachable" else None)
     if (kind, get_cause(event), event.get("reason")) == ("refused", "submission", "deadline_exceeded"):
         return NO_STATUS  # It can follow `placed`, if the winner's hold has expired.
     if kind not in STATES_BY_TYPE:
         return status
     if kind == "placed" and checker.may_be_preparation(event):
-        return Status({"running", "pending"}, False, None)
-    keeps_host = event["site"] == status.unreachable_site if kind == "resumed" else kind not in ("placed", "pending", *ENDED_TYPES)
-    return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None)
+        return Status({"running", "pending"}, False, status.unreachable_site, is_prepared=True)
+    keeps_host = (event["site"] == status.unreachable_site if kind in ("resumed", "started")
+                  else kind not in ("placed", "pending", *ENDED_TYPES))
+    return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None,
+                  status.is_prepared and kind == "not_ready")
 
 
 class Timeline:
@@ -72,7 +75,8 @@ def check_statuses(checker):
 def check_view(checker, call, view, timeline):
     is_unreachable = bool(view["host_unreachable_since"])
     checker.require(any(view["state"] in status.states and view["ready"] == status.is_ready
-                        and (is_unreachable == bool(status.unreachable_site) or view["state"] == "cancelling")
+                        and (is_unreachable == bool(status.unreachable_site) or view["state"] == "cancelling"
+                             or status.is_prepared and not is_unreachable)
                         for status in timeline.list_values(call)),
                     "events.change_without_event", view, call["sent_us"], timeline.list_values(call))
     if view["state"] in ENDED_TYPES:
@@ -123,13 +127,15 @@ def check_counts(checker, site, received_us):
         status = statuses[event.get("task")] = apply_event(checker, previous, event)
         counts.append(counts[-1].copy())
         for sign, each in ((-1, previous), (1, status)):
+            is_unreachable = bool(each.unreachable_site) and "cancelling" not in each.states
             counts[-1].update(min_pending=sign * (each.states == {"pending"}), max_pending=sign * ("pending" in each.states),
-                              unreachable=sign * (bool(each.unreachable_site) and "cancelling" not in each.states))
+                              min_unreachable=sign * (is_unreachable and not each.is_prepared), max_unreachable=sign * is_unreachable)
     timeline = Timeline(events, counts, received_us)
     for call in checker.successes["site"]:
         view = call["answer"]
         if call["site"] == site:
             checker.require(any(count["min_pending"] <= view["pending_task_count"] <= count["max_pending"]
-                                and count["unreachable"] == view["unreachable_task_count"] for count in timeline.list_values(call)),
+                                and count["min_unreachable"] <= view["unreachable_task_count"] <= count["max_unreachable"]
+                                for count in timeline.list_values(call)),
                             "status.counts", site, call["sent_us"], view["pending_task_count"], view["unreachable_task_count"],
                             timeline.list_values(call)[-2:])
