@@ -14,14 +14,14 @@ import java.util.List;
  * @param steering see {@link NegotiationPolicy#steering}
  */
 record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, double steering) {
-    /** Room is reserved for this much further demand. A burst that lasts longer renews the reserve as it goes. */
+    /** Beyond the radius, room is reserved for this much further demand. A longer burst renews that as it goes. */
     private static final double FORECAST_SECONDS = 2;
 
     private static final double SPREAD_PER_UNCERTAINTY = 1.5;
     private static final double MIN_SPREAD_SHARE = 0.05;
 
     /** A site's nearness rises by this with each spread of room that lies beyond it, and by 1 if it is reserved. */
-    private static final double NEARNESS_PER_SPREAD = 0.375;
+    private static final double NEARNESS_PER_SPREAD = 0.75;
 
     /** The cost of a certain decline. A cost of 1 divides a weight by e. */
     private static final double RISK_COST = 8;
@@ -29,17 +29,20 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
     /** Returns a weight for each of the leading {@code sites} that may be asked. {@code sites} is sorted nearest first. */
     double[] scoreSites(List<SiteEstimate> sites, long limitNanos) {
         int eligibleCount = 0;
+        double eligibleRoom = 0;
+        double uncertainty = 0;
         double totalRoom = 0;
-        double totalUncertainty = 0;
         for (SiteEstimate site : sites) {
-            eligibleCount += site.rttNanos() <= limitNanos ? 1 : 0;
             totalRoom += site.getExpectedRoom();
-            totalUncertainty += site.uncertainty();
+            if (site.rttNanos() <= limitNanos) {
+                eligibleCount++;
+                eligibleRoom = totalRoom;
+                uncertainty += site.uncertainty();
+            }
         }
         // All origins draw from stale reports, so they must spread over at least what they take meanwhile.
-        double spread = Math.max(1, Math.max(SPREAD_PER_UNCERTAINTY * totalUncertainty, MIN_SPREAD_SHARE * totalRoom));
-        double demand = Math.min(totalRoom, FORECAST_SECONDS * growth);
-        int reservedCount = countReservedSites(sites.subList(0, eligibleCount), demand);
+        double spread = Math.max(1, Math.max(SPREAD_PER_UNCERTAINTY * uncertainty, MIN_SPREAD_SHARE * eligibleRoom));
+        int reservedCount = countReservedSites(sites.subList(0, eligibleCount), totalRoom);
         int count = reservedCount;
         for (double room = 0;
                 count < eligibleCount && (room < spread || sites.get(count - 1).rttNanos() < radiusNanos);
@@ -60,16 +63,21 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         return weights;
     }
 
-    /** Returns how many of the nearest sites are needed by those of {@code demand} further tasks that are tighter. */
-    private int countReservedSites(List<SiteEstimate> sites, double demand) {
+    /**
+     * Returns how many of the nearest sites the tighter tasks need. Within the radius a reserve costs little time, so it
+     * suffices for a burst that takes all of {@code totalRoom}.
+     */
+    private int countReservedSites(List<SiteEstimate> sites, double totalRoom) {
+        double forecast = Math.min(totalRoom, FORECAST_SECONDS * growth);
         int reservedCount = 0;
         double room = 0;
         double confinedShare =
                 sites.isEmpty() ? 0 : limits.getShareBelow(sites.getFirst().rttNanos());
-        for (int count = 1; count < sites.size() && room < demand && steering > 0; count++) {
+        for (int count = 1; count < sites.size() && steering > 0; count++) {
             room += sites.get(count - 1).getExpectedRoom();
             // The tasks that can use only the first count sites. If there are more than before, some can use the last.
             double share = limits.getShareBelow(sites.get(count).rttNanos());
+            double demand = sites.get(count - 1).rttNanos() < radiusNanos ? totalRoom : forecast;
             if (share > confinedShare && room < demand * share) {
                 reservedCount = count;
             }

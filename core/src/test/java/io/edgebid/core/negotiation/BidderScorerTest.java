@@ -66,6 +66,15 @@ class BidderScorerTest {
     }
 
     @Test
+    void leavesRoomWithinTheRadiusToTighterTasksBeforeAnyDemandShows() {
+        IntStream.range(0, 100).forEach(index -> limits.recordLimit(Timing.fromMillis(index < 40 ? 37 : 150)));
+
+        double[] weights = scoreSites(150);
+
+        assertThat(weights[7] / weights[6]).isGreaterThan(1000 * weights[6] / weights[5]);
+    }
+
+    @Test
     void avoidsASiteThatIsFillingOrBorderline() {
         setRoom(7, 3, 0);
         double steadyWeight = scoreSites(150)[7];
