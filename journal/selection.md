@@ -71,7 +71,7 @@ node's inputs accumulate by themselves. Its p99 was 615, 722 and 730 ms with thr
 
 ## Result
 
-Means of generator seeds 101 and 102, release 0.2.0 against the final rule. These seeds were used for tuning.
+Means of generator seeds 101 and 102, which were used for tuning, before the change in the next section.
 
 | Shape | Release | Now |
 |---|---|---|
@@ -81,6 +81,28 @@ Means of generator seeds 101 and 102, release 0.2.0 against the final rule. Thes
 | Small mixed machines | 99.3 / 129 | 99.3 / 96 |
 | All 37: geometric mean of the ratio of p99s, and mean change of share | | 0.77, +0.04 points |
 | The worst of them | | 1.02 (`small`), -0.4 points (`herding` with a third less spare) |
+
+## Unseen cities
+
+Seeds 201 and 202 showed losses of up to 3.9 points where half of the room lay beyond 50 ms and demand equalled the spare. The tasks with
+limits up to 50 ms needed all of the nearer half from the first request on, and the reserve covered only 2 s of demand.
+
+| Change | That city | Four cities of its shape | Small mixed machines | `stadium` | `planetlab` |
+|---|---|---|---|---|---|
+| Release 0.2.0 | 98.8 | 99.7 | 99.2 | 163 ms | 119 ms |
+| The rule above | 94.9 | 98.5 | 99.2 | 94 | 82 |
+| Limits within the radius reserve their share of all remaining room | | 99.1 | 99.3 | 94 | 82 |
+| ... and only sites within a task's limit set its spread | 96.7 | 98.9 | 99.8 | 94 | 84 |
+| **... and far sites are preferred twice as steeply** | | 99.2 | 99.9 | 94 | 85 |
+| ... with a reserve 1.3 times as large | 98.0 | 99.4 | 99.9 | 94, or 104 when less steep | 89 |
+| ... twice as large | 98.4 | 99.5 | 99.9 | 123 | 87 |
+
+The kept rule then ran once on seeds 401 and 402 of the 28 shapes. Every p99 was lower than the release's, by 23% in the geometric mean, and the mean share
+changed by -0.03 points. **Two cases miss the goal of losing at most 0.5 points:**
+
+- **All loose tasks first, with demand equal to the spare:** 98.2% against 100.0%. The reserve assumes that limits arrive mixed.
+- **`--shape wide`,** 1,200 sites: 94.8 to 94.9% against 96.7% with the settings on either side of the kept one, at a p99 of 220 ms against 302. There the reference is farthest-first, one
+  origin's rim is another's neighborhood, and an origin sees a tenth of the city. The removed scarcity weight had served this case.
 
 ## One round trip: rejected
 
