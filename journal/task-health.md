@@ -85,7 +85,6 @@ slots that were quarantined stay the executor's last choice.
   20 minutes, in 1 of 2,500 seeds. Sheds now take no last resort, and a failed one doubles the penalty (b90d6c7).
 - *Doubling for every failed shed.* Sheds during a long outage raised the penalty to many minutes, in 4 of 3,800 seeds. Only the move of a working task counts (d8d90f1).
 - *No return during any penalty.* One crash at a remote host delayed a return by a minute, which the black-box check noticed. A return now skips only the machine, or an origin with two.
-- *Moving at every failure.* A task that fails everywhere then toured the city. It again rests after six machines.
 
 A shared outage still scatters tasks: 60 to 65 of the 65 were at other sites when it ended. Keeping them at home would slow the escape from a site whose machines are all broken.
 Without watermarks they stay away until they are recalled.

@@ -12,10 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class FailureHistories {
     /** A task that fails on more machines is itself the likelier cause. After as many of one site, it tries another. */
     private static final int MAX_SUSPECT_COUNT = 2;
-    /** A task that fails this often on one machine has not left it, so it forgets the rest and tries them again. */
+    /** A task that fails this often on one machine has found no other, so it forgets the rest and tries them again. */
     private static final int STUCK_FAILURE_COUNT = 3;
-    /** After three sites' worth of machines a task stays until it is stuck, so that it does not tour the city. */
-    private static final int SETTLED_LOCATION_COUNT = 3 * MAX_SUSPECT_COUNT;
     /** The longest penalty is about an hour. */
     private static final int MAX_DOUBLING_COUNT = 6;
 
@@ -83,9 +81,7 @@ public final class FailureHistories {
     public static boolean shouldLeave(FailureHistory history, String site, int machine) {
         FailureLocation location = findLocation(history, site, machine);
         // Only its first machine gets a second try, on other slots.
-        return location != null
-                && history.getLocationsCount() < SETTLED_LOCATION_COUNT
-                && (location.getFailureCount() > 1 || history.getLocationsCount() > 1);
+        return location != null && (location.getFailureCount() > 1 || history.getLocationsCount() > 1);
     }
 
     /** Returns whether another site is a better next try than another machine of {@code site}. */

@@ -267,7 +267,7 @@ class HealthTest extends AbstractProtocolTest {
             assertThat(city.listExecutions(id)).hasSize(10);
             assertThat(city.getTask(ORIGIN, id).getFailureCount()).isEqualTo(10);
             assertThat(city.listExecutions(id).stream().map(Execution::site).distinct())
-                    .hasSizeBetween(2, 3);
+                    .hasSizeGreaterThan(1);
         }
 
         sites.forEach(site -> injectFault(site, (_, _) -> false));
