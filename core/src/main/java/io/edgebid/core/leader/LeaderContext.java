@@ -47,6 +47,7 @@ public final class LeaderContext {
     private Output output = new Output();
     private long nowNanos;
     private long runningSinceNanos;
+    private long totalSyncNanos;
     private long lastId;
 
     public LeaderContext(
@@ -235,6 +236,15 @@ public final class LeaderContext {
 
     public TimerQueue getTimers() {
         return timers;
+    }
+
+    /** Returns how long log syncs had blocked this node in total, at the end of the latest batch. */
+    public long getTotalSyncNanos() {
+        return totalSyncNanos;
+    }
+
+    public void setTotalSyncNanos(long totalSyncNanos) {
+        this.totalSyncNanos = totalSyncNanos;
     }
 
     public void setTime(long newNowNanos) {

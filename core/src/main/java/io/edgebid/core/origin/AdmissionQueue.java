@@ -33,6 +33,11 @@ public final class AdmissionQueue {
     /** When an overload begins, thousands of requests are overdue at once. */
     private static final int MAX_REFUSALS_PER_BATCH = 256;
 
+    /** Longer syncs do narrow the window, before the decision deadline: the disk may be short of bandwidth. */
+    private static final long MAX_EXCLUDED_SYNC_TIME = Timing.fromMillis(500);
+
+    private record Admission(long startNanos, long totalSyncNanos) {}
+
     private record Entry(
             String key,
             int priority,
@@ -44,7 +49,7 @@ public final class AdmissionQueue {
 
     private final LeaderContext context;
     private final AdmissionWindow window = new AdmissionWindow();
-    private final Map<String, Long> admissionNanosByKey = new HashMap<>();
+    private final Map<String, Admission> admissionsByKey = new HashMap<>();
     private final Map<String, Entry> waitingByKey = new HashMap<>();
     private final NavigableSet<Entry> waiting = new TreeSet<>(Comparator.comparingInt(Entry::priority)
             .reversed()
@@ -94,14 +99,10 @@ public final class AdmissionQueue {
      * @param answer has only the winner's round trip if the request starts to wait for its task's stop
      */
     void release(String idempotencyKey, Answer answer) {
-        Long admissionNanos = admissionNanosByKey.remove(idempotencyKey);
-        if (admissionNanos != null) {
-            // A request that was admitted late reaches its deadline soon, although it was not served.
-            long delayNanos = answer.getReason() == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
-                    ? Timing.DECISION_DEADLINE
-                    : context.getAge(admissionNanos) - 2 * Timing.fromMillis(answer.getRttMs());
-            window.recordDelay(delayNanos);
-            if (admissionNanosByKey.isEmpty() && waiting.isEmpty() && !isOverloaded()) {
+        Admission admission = admissionsByKey.remove(idempotencyKey);
+        if (admission != null) {
+            window.recordDelay(computeDelay(admission, answer));
+            if (admissionsByKey.isEmpty() && waiting.isEmpty() && !isOverloaded()) {
                 window.reset();
             }
         } else if (waitingByKey.containsKey(idempotencyKey)) {
@@ -161,13 +162,23 @@ public final class AdmissionQueue {
                 : deadlineNanos;
     }
 
+    /** Excludes what a narrower window would not shorten: round trips and, given group commit, syncs. */
+    private long computeDelay(Admission admission, Answer answer) {
+        // A request that was admitted late reaches its deadline soon, although it was not served.
+        if (answer.getReason() == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED) {
+            return Timing.DECISION_DEADLINE;
+        }
+        long syncNanos = Math.min(context.getTotalSyncNanos() - admission.totalSyncNanos(), MAX_EXCLUDED_SYNC_TIME);
+        return context.getAge(admission.startNanos()) - 2 * Timing.fromMillis(answer.getRttMs()) - syncNanos;
+    }
+
     private boolean hasRoom() {
-        return window.hasRoom(admissionNanosByKey.size(), isSaturated());
+        return window.hasRoom(admissionsByKey.size(), isSaturated());
     }
 
     private void admit(String idempotencyKey, Runnable onAdmitted) {
-        admissionNanosByKey.put(idempotencyKey, context.getNowNanos());
-        window.recordAdmission(admissionNanosByKey.size());
+        admissionsByKey.put(idempotencyKey, new Admission(context.getNowNanos(), context.getTotalSyncNanos()));
+        window.recordAdmission(admissionsByKey.size());
         onAdmitted.run();
     }
 

@@ -7,7 +7,7 @@ import io.edgebid.core.model.Timing;
  * sooner than {@link #TARGET_DELAY} widens the window, and a slower one narrows it (journal/admission-queue.md).
  */
 final class AdmissionWindow {
-    /** The time in service beyond two round trips. Any further wait is in the queue, where priority counts. */
+    /** The time in service beyond syncs and two round trips. Further waits are in the queue, where priority counts. */
     private static final long TARGET_DELAY = Timing.fromMillis(300);
 
     /** Enough to saturate a leader, so a larger burst loses no time in the queue. */

@@ -45,6 +45,7 @@ final class LogStore {
     private long snapshotBytes;
     private long entryBytes;
     private int slowSyncCount;
+    private long totalSyncNanos;
 
     /** A snapshot and the entries after it. */
     record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
@@ -92,6 +93,7 @@ final class LogStore {
                 LogFileRecord record = encodeEntries(log, nextIndex);
                 long startNanos = loop.nanoTime();
                 file.appendRecord(record);
+                totalSyncNanos += loop.nanoTime() - startNanos;
                 if (rewrite != null) {
                     rewrite.addRecord(record);
                 }
@@ -101,6 +103,10 @@ final class LogStore {
         } catch (IOException e) {
             throw describeFailure(disk, "write", e);
         }
+    }
+
+    long getTotalSyncNanos() {
+        return totalSyncNanos;
     }
 
     /** Makes the next {@link #saveLog} overwrite the entries from {@code index} on. */

@@ -27,6 +27,9 @@ public interface ReplicatedLog extends Quorum {
     /** Returns whether this leader has had load recently. Its followers may then suspect even a short pause. */
     boolean hasLoad();
 
+    /** Returns how long the syncs of appended entries have blocked the event loop since this process started. */
+    long getTotalSyncNanos();
+
     /**
      * Appends an entry while leading. {@code onCommitted} runs once the entry is durable on a quorum and applied here.
      * If an append fails, no later append of the same leadership commits, and {@link Replica#onLeadershipLost} follows.

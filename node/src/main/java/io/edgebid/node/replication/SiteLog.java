@@ -130,6 +130,11 @@ public final class SiteLog implements ReplicatedLog {
         return findMember().filter(member -> member.getHeartbeats().hasLoad()).isPresent();
     }
 
+    @Override
+    public long getTotalSyncNanos() {
+        return local.getStore().getTotalSyncNanos();
+    }
+
     private Optional<RaftMember> findMember() {
         return Optional.ofNullable(local.getMember());
     }

@@ -111,6 +111,7 @@ final class LeaderRuntime {
         if (closed) {
             return;
         }
+        context.setTotalSyncNanos(log.getTotalSyncNanos());
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
         boolean paced = loop.nanoTime() < commitNanos;
