@@ -59,6 +59,31 @@ leader's time. A longer wait opens more connections, which lengthens it further.
 
 The heap also passed the limit at which a leader transfers its leadership for a full collection, 5 to 15 s into each overload. That now waits while the heap grows so fast.
 
+## Slow syncs
+
+On real processes whose syncs averaged 40 ms, origins that got 44 requests a second refused 204 and 180 of 800. We first blamed the minimum of 12, which applies
+because syncs make timers late. But the window only reached it because a placement then takes about 410 ms even at 10 a second, so nearly every answer narrowed it.
+A minimum of 64 would only move the limit to about 150 a second (an estimate). With group commit, a narrower window does not shorten syncs.
+So a request's delay now excludes the time for which the leader was blocked in them, up to 500 ms. Timer lateness is measured as before, so Raft's timeouts and the
+wait for a slow start still grow with slow syncs.
+
+Each cell is the requests refused in one simulated run of 6 s, with one origin and two hosts, and slow syncs at all three. The simulator charges no processor time.
+
+| Mean sync | Requests a second | 0.2.0 | Before | Now |
+|---|---|---|---|---|
+| 40 ms | 44 | 81 of 264 | 56 | 0 |
+| 40 ms | 200 | 292 of 1,200 | 384 | 0 |
+| 40 ms | 1,000 | 1,193 of 6,000 | 2,712 | 0 |
+| 60 ms | 200 | 727 of 1,200 | 906 | 0 |
+| 60 ms | 1,000 | 1,640 of 6,000 | 4,507 | 0 |
+| 80 ms | 44 | not run | 154 | 24 |
+| 80 ms | 1,000 | not run | 5,083 | 1,570 |
+
+In the rows with no refusal, the longest wait was 1,041 ms. Without the limit of 500 ms, the last two rows had 0 and 1,169 refusals, but the last also answered 166 tasks as
+not started, against none. With syncs of 120 ms, every variant has tasks that do not start in time. Over three rates, unknown answers were 28 before, 41 now and 13 without the limit.
+Slow syncs at only the followers or a host still count as delay, with a minimum of 64. Neither that case nor the run on real processes was measured after the change.
+`SlowSyncTest` runs the first, second and fourth rows, and failed in all three before.
+
 ## What failed or is unexplained
 
 Three runs of an almost final build failed at load averages of 50 to 68. Two at 8,000 a second stopped for 7 s once about 2 s of requests were open, and one with a killed leader
@@ -68,6 +93,4 @@ thousands of ports in TIME_WAIT and read only 256 responses for each batch of se
 ## Limits
 
 The API's thread needs about 60 µs a request, and is stopped by the same collections. We expect it to saturate a little above 10,000 a second at one node, and answers are then late.
-Syncs block the event loop, so a slow disk also makes timers late and lets the window fall to 12. With syncs that averaged 40 ms, origins that got 44 requests
-a second refused 204 and 180 of 800. That was not compared with 0.2.0, which has the same minimum.
 The load of a whole saturated host (`--shape sustained` on 3 cores) was not measured again.

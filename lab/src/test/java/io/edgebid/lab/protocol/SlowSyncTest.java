@@ -21,17 +21,23 @@ class SlowSyncTest extends AbstractProtocolTest {
     @ParameterizedTest
     @CsvSource({"40, 44", "40, 200", "60, 200"})
     void placesEveryTask(int syncMillis, int ratePerSecond) {
-        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSite(HOST, 3, 1000).addSite(SPARE, 3, 1000).startCity();
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(HOST, 3, 1000)
+                .addSite(SPARE, 3, 1000)
+                .startCity();
         city.getSimulation()
                 .setConditions(
                         Conditions.createReliable(Conditions.DEFAULT.localDelayNanos(), Timing.fromMillis(syncMillis)));
 
         List<CompletableFuture<ClientReply>> replies = new ArrayList<>();
         for (String id : createIds(TASK, DURATION_SECONDS * ratePerSecond)) {
-            replies.add(city.startSubmit(ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(0).setDurationMs(1000)));
+            replies.add(city.startSubmit(
+                    ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(0).setDurationMs(1000)));
             city.advanceMillis(1000.0 / ratePerSecond);
         }
 
-        assertThat(awaitAnswers(replies)).allMatch(answer -> answer.getOutcome() == OUTCOME_PLACED && answer.getStarted());
+        assertThat(awaitAnswers(replies))
+                .allMatch(answer -> answer.getOutcome() == OUTCOME_PLACED && answer.getStarted());
     }
 }
