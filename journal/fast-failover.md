@@ -27,7 +27,8 @@ and then 1 of 500: MicroRaft's periodic check starts a pre-vote at a follower th
 ## Takeover
 
 - A new leader waited 20 ms for every worker, also the dead one. It now starts 2 ms after all but one have reported.
-- A machine whose connection has closed is unavailable at once, instead of after 0.5 to 1.2 s.
+- A machine whose connection has closed is unavailable once the immediate redial fails, instead of after 0.5 to 1.2 s. The first version did not wait for the redial.
+  A certificate rotation closes the connections of healthy nodes, which were then unavailable until their next heartbeat, and `InstalledCityIT` had a submission refused.
 - An offload from a silent machine is prepared, and starts at its winner when the lease is over. That starts nothing sooner, but the task ends up where it was asked to go.
 - Gateways already repeated their requests at the leader's notice, and other sites learned the leader from its first probes. The traces showed no wait there.
 - **A failover in the warm-up gained nothing**, and was removed. From SIGKILL to the next placement at that site took 52 to 82 ms without it and 44 to 80 with it, in six kills each.

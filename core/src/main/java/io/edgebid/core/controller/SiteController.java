@@ -103,7 +103,7 @@ public final class SiteController {
         }
     }
 
-    /** The node's connection has closed, so its machines take no tasks until it reports again. */
+    /** A dial to the node has failed, so its machines take no tasks until it reports again. */
     public void handleDisconnection(int node, long nowNanos) {
         advanceTime(nowNanos);
         components.workers.markDisconnected(node);

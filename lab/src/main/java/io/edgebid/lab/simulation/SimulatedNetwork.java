@@ -82,7 +82,7 @@ public final class SimulatedNetwork {
                 deliverInOrder(
                         new Connection(closed, peer),
                         city.getEvents().getNowNanos() + city.getConditions().drawLocalDelayNanos(random),
-                        () -> peer.handleDisconnection(closed.getId()));
+                        () -> peer.handleDisconnection(closed.getId(), /* redialFails= */ true));
             }
         }
     }

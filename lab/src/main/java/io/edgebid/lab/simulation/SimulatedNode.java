@@ -207,9 +207,15 @@ public final class SimulatedNode {
         process.loop.dispatch(() -> node.receive(transmission.sender(), transmission.frame(), arrivalNanos));
     }
 
-    void handleDisconnection(NodeId peer) {
+    void handleDisconnection(NodeId peer, boolean redialFails) {
         Node node = process.node;
-        process.loop.dispatch(() -> node.handleDisconnection(peer));
+        process.loop.dispatch(() -> {
+            node.handleDisconnection(peer);
+            // The transport dials again at once, which fails if the peer's process has ended.
+            if (redialFails) {
+                node.handleDialFailure(peer);
+            }
+        });
     }
 
     private void scheduleAfterLocalDelay(Runnable action) {

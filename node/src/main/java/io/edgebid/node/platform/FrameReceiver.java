@@ -16,4 +16,7 @@ public interface FrameReceiver {
 
     /** Follows the last frame from {@code peer} once no connection to it is left, as when its process has ended. */
     default void handleDisconnection(NodeId peer) {}
+
+    /** Follows each failed dial to an unconnected {@code peer}. A live peer that closed its connection accepts the next. */
+    default void handleDialFailure(NodeId peer) {}
 }

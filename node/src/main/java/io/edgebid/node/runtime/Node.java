@@ -175,6 +175,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void handleDisconnection(NodeId peer) {
         if (peer.site().equals(settings.id().site())) {
             log.handleDisconnection(peer.index());
+        }
+    }
+
+    /** A closed connection alone says nothing about a worker: a certificate rotation closes those of healthy nodes. */
+    @Override
+    public void handleDialFailure(NodeId peer) {
+        if (peer.site().equals(settings.id().site())) {
             deliverIfLeading(controller -> controller.handleDisconnection(peer.index(), loop.nanoTime()));
         }
     }

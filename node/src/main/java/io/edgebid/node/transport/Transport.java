@@ -245,6 +245,9 @@ public final class Transport implements Network {
     void onDialFailed(Peer peer) {
         if (!peer.isConnected()) {
             peer.discardFrames();
+            if (!peer.isForBlobs()) {
+                loop.runTask(() -> receiver.handleDialFailure(peer.getId()));
+            }
         }
         getDialScheduler(peer).onDialEnded(peer);
     }

@@ -114,6 +114,21 @@ class PeerRejectionTest {
     }
 
     @Test
+    void reportsADialFailureOnlyOnceThePeerHasEnded() throws Exception {
+        expectOnlyLaterFrames();
+        a0.loop.execute(() -> a0.transport.findPeer(B0, false).listConnections().forEach(Connection::close));
+        assertThat(takeNext(a0.disconnections)).isEqualTo(B0);
+        a0.sendFrame(B0, createEnvelope(3));
+        b0.expectFrame(A0, createEnvelope(3));
+        assertThat(a0.dialFailures).isEmpty();
+
+        a0.loop.execute(() -> a0.transport.keepConnected(List.of(B0)));
+        b0.loop.close();
+
+        assertThat(takeNext(a0.dialFailures)).isEqualTo(B0);
+    }
+
+    @Test
     void skipsAFrameWithAnUnknownBody() throws Exception {
         try (Socket socket = network.connectSocket(A0, B0)) {
             // Field 1000, with an empty message.

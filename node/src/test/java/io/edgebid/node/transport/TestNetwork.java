@@ -8,6 +8,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
 import io.edgebid.node.emulation.EmulationFiles;
 import io.edgebid.node.emulation.LinkEmulator;
+import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.tls.CertificateAuthority;
 import io.edgebid.node.tls.PeerTls;
 import io.netty.channel.Channel;
@@ -105,7 +106,9 @@ final class TestNetwork implements AutoCloseable {
     /** The times are those of {@link System#nanoTime}. */
     record Delivery(NodeId sender, Frame frame, long timeNanos, long arrivalNanos) {}
 
-    final class TestNode {
+    final class TestNode implements FrameReceiver {
+        final BlockingQueue<NodeId> disconnections = new LinkedBlockingQueue<>();
+        final BlockingQueue<NodeId> dialFailures = new LinkedBlockingQueue<>();
         final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
         final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
         final NettyEventLoop loop = new NettyEventLoop(fatalErrors::add);
@@ -121,15 +124,28 @@ final class TestNetwork implements AutoCloseable {
             transport =
                     new Transport(id, entries, loop, tls, emulator, warnings::add, host -> resolver.resolveHost(host));
             int port = entries.containsKey(id) ? entries.get(id).address().getPort() : 0;
-            Channel listener = transport.bindListener(
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), port), (sender, frame, arrivalNanos) -> {
-                        long ageNanos = loop.nanoTime() - arrivalNanos;
-                        long nowNanos = System.nanoTime();
-                        deliveries.add(new Delivery(sender, frame, nowNanos, nowNanos - ageNanos));
-                    });
+            Channel listener =
+                    transport.bindListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), this);
             port = ((InetSocketAddress) listener.localAddress()).getPort();
             entries.putIfAbsent(id, new PeerEntry(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0));
             listener.config().setAutoRead(true);
+        }
+
+        @Override
+        public void receive(NodeId sender, Frame frame, long arrivalNanos) {
+            long ageNanos = loop.nanoTime() - arrivalNanos;
+            long nowNanos = System.nanoTime();
+            deliveries.add(new Delivery(sender, frame, nowNanos, nowNanos - ageNanos));
+        }
+
+        @Override
+        public void handleDisconnection(NodeId peer) {
+            disconnections.add(peer);
+        }
+
+        @Override
+        public void handleDialFailure(NodeId peer) {
+            dialFailures.add(peer);
         }
 
         /** Returns once the transport has accepted {@code frame}. */
