@@ -101,7 +101,7 @@ The kept rule then ran once on seeds 401 and 402 of the 28 shapes. Every p99 was
 changed by -0.03 points. **Two cases miss the goal of losing at most 0.5 points:**
 
 - **All loose tasks first, with demand equal to the spare:** 98.2% against 100.0%. The reserve assumes that limits arrive mixed.
-- **`--shape wide`,** 1,200 sites: 94.8 to 94.9% against 96.7% with the settings on either side of the kept one, at a p99 of 220 ms against 302. There the reference is farthest-first, one
+- **`--shape wide`,** 1,200 sites: 94.9% against 96.7%, at a p99 of 221 ms against 302. There the reference is farthest-first, one
   origin's rim is another's neighborhood, and an origin sees a tenth of the city. The removed scarcity weight had served this case.
 
 ## One round trip: rejected

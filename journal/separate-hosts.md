@@ -125,7 +125,8 @@ logged 161 timeouts before and none after, and took 69 to 70 s either way. The w
 
 ### Throughput: five runs, all with violations
 
-Three processes per site on those 120 hosts, with seed 7103. [Performance](../docs/performance.md#throughput) has the figures. An earlier
+Three processes per site on those 120 hosts, with seed 7103. `sustained` at 7,500 a second placed 870 with 70,336 late or `unknown` answers, and
+`single_origin` at 3,000 placed 2,068 with 8,184. The driver was saturated in both. An earlier
 build on ten hosts of 8 cores had placed 7,499 and 1,222 a second with no late answer, in one run each. We did not run the two builds
 on the same machines, so a regression is not excluded.
 
