@@ -65,6 +65,7 @@ Even seeds give tasks periodic checkpoints, and `CheckpointCheck` compares the s
 | A blob is not synced | 208, 354, 488 |
 
 The check excuses a loss after a fault of the task's own machine, of a link, or of several machines, since the only copy may be behind it. It never excuses a start from an older state than the origin had stored.
+A review narrowed that to the task's host and origin, and took out graceful shutdowns, link changes and replays. A restart that kills a node which is still shutting down counts as a crash.
 
 The run record's checker gained one exception. A task that has had a large checkpoint may be answered as `preparing` without a fault or a slow stop. Seed 304 showed why: 1 MiB over a small uplink takes more than a second.
 

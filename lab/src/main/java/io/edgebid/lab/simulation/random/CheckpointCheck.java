@@ -90,8 +90,7 @@ final class CheckpointCheck {
         }
         long endNanos = previous.getLastWorkNanos();
         boolean crashed = faults.stream()
-                .anyMatch(fault -> (fault.severe() || fault.node().equals(previous.getNode()))
-                        && overlaps(fault, endNanos, next.getStartNanos()));
+                .anyMatch(fault -> affects(fault, previous) && overlaps(fault, endNanos, next.getStartNanos()));
         if (previous.wasStopped() && !crashed) {
             coverage.recordIf(large, Situation.PLANNED_MOVE_WITH_BLOB);
             return resultCount == readResultCount(previous.getLastState())
@@ -114,12 +113,17 @@ final class CheckpointCheck {
     private static long findQuietEnd(RecordedExecution execution, List<Fault> faults) {
         long endNanos = execution.getLastWorkNanos();
         for (Fault fault : faults.reversed()) {
-            if ((fault.severe() || fault.node().equals(execution.getNode()))
-                    && overlaps(fault, endNanos - MAX_CRASH_LOSS_NANOS, endNanos)) {
+            if (affects(fault, execution) && overlaps(fault, endNanos - MAX_CRASH_LOSS_NANOS, endNanos)) {
                 endNanos = Math.min(endNanos, fault.startNanos());
             }
         }
         return endNanos;
+    }
+
+    private static boolean affects(Fault fault, RecordedExecution execution) {
+        return execution.getNode().equals(fault.node())
+                || fault.sites().contains(execution.getNode().site())
+                || fault.sites().contains(execution.getAssignment().getOrigin());
     }
 
     private static boolean overlaps(Fault fault, long fromNanos, long toNanos) {

@@ -26,14 +26,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where faults occur: at random times, and at {@link FaultPoint}s. Each run draws its own rate and its
  * own few kinds of fault, which reaches deeper than a uniform mix of all kinds.
  */
 final class FaultSchedule implements SimulationListener {
-    /** @param severe it may affect more than {@code node}, or be one of several at its site */
-    record Fault(NodeId node, long startNanos, long endNanos, boolean severe) {}
+    /**
+     * A fault that can lose a checkpoint or keep it from its origin.
+     *
+     * @param node the node that fails, if any
+     * @param sites those that may lose their links or their quorum
+     */
+    record Fault(@Nullable NodeId node, List<String> sites, long startNanos, long endNanos) {}
 
     private record Trigger(FaultPoint point, boolean completed) {}
 
@@ -60,7 +66,7 @@ final class FaultSchedule implements SimulationListener {
         this.events = city.getEvents();
         this.history = new FaultHistory(city);
         this.network = new NetworkFaults(city, links, history, random);
-        this.processes = new ProcessFaults(city, history, network, random, coverage);
+        this.processes = new ProcessFaults(city, history, network, random, coverage, node -> addNodeFault(node, 0));
         this.random = random;
         this.coverage = coverage;
         this.scope = drawElement(random, List.of(Scope.MACHINE, Scope.LINKS, Scope.SITE, Scope.SITE));
@@ -76,7 +82,7 @@ final class FaultSchedule implements SimulationListener {
         return history.getLines();
     }
 
-    /** Returns the faults so far, in order of start. */
+    /** Returns the faults so far, in order of start. A graceful shutdown, a link change and a replay are none. */
     List<Fault> listFaults() {
         return List.copyOf(faults);
     }
@@ -92,7 +98,7 @@ final class FaultSchedule implements SimulationListener {
         endNanos = events.getNowNanos() + durationNanos;
         if (scope != Scope.MACHINE && random.nextBoolean()) {
             network.startFrameFaults(scope == Scope.SITE && random.nextBoolean(), durationNanos);
-            faults.add(new Fault(city.listNodes().getFirst().getId(), events.getNowNanos(), endNanos, true));
+            addSiteFault(city.getDirectory().getSites().stream().map(Site::id).toList(), durationNanos);
         }
         if (scope == Scope.SITE) {
             for (Site site : city.getDirectory().getSites()) {
@@ -164,11 +170,21 @@ final class FaultSchedule implements SimulationListener {
         long durationNanos = Math.min(Timing.fromMillis(drawDurationMs()), endNanos - events.getNowNanos());
         Optional<QuorumMonitor> monitor = Optional.ofNullable(quorumMonitorsBySite.get(node.site()));
         monitor.ifPresent(QuorumMonitor::detectRecovery);
-        long nowNanos = events.getNowNanos();
-        faults.add(new Fault(
-                node, nowNanos, nowNanos + durationNanos, scope == Scope.SITE || kind.scope != Scope.MACHINE));
+        if (kind.scope != Scope.LINKS && kind != FaultKind.SHUTDOWN) {
+            addNodeFault(node, durationNanos);
+        }
         injectFault(kind, city.getNode(node), durationNanos, insideTask);
         monitor.ifPresent(QuorumMonitor::detectOutage);
+    }
+
+    /** In the scope {@code SITE} it may be one of several faults at its site. */
+    private void addNodeFault(NodeId node, long durationNanos) {
+        List<String> sites = scope == Scope.SITE ? List.of(node.site()) : List.of();
+        faults.add(new Fault(node, sites, events.getNowNanos(), events.getNowNanos() + durationNanos));
+    }
+
+    private void addSiteFault(List<String> sites, long durationNanos) {
+        faults.add(new Fault(null, sites, events.getNowNanos(), events.getNowNanos() + durationNanos));
     }
 
     private void injectFault(FaultKind kind, SimulatedNode node, long durationNanos, boolean insideTask) {
@@ -191,16 +207,16 @@ final class FaultSchedule implements SimulationListener {
                 network.duplicateLastReplicationFrame(node.getId());
             }
             case PAUSE_WITH_NODE_SPLIT -> {
-                network.cutNodeWithOtherSite(node, durationNanos);
+                addSiteFault(network.cutNodeWithOtherSite(node, durationNanos), durationNanos);
                 processes.pauseNode(
                         node, SimulatedNode::pause, Math.min(durationNanos, random.nextLong(Timing.WORKER_LEASE)));
                 network.duplicateLastReplicationFrame(node.getId());
             }
             case ENVELOPE_REPLAY -> network.replayEnvelopes(site, durationNanos);
-            case SITE_PAIR_CUT -> network.cutSitePair(site, durationNanos);
-            case SITE_CUT -> network.cutSite(site, durationNanos);
-            case LINK_CUT -> network.cutRandomLink(site, durationNanos);
-            case CITY_SPLIT -> network.splitCity(site, durationNanos);
+            case SITE_PAIR_CUT -> addSiteFault(network.cutSitePair(site, durationNanos), durationNanos);
+            case SITE_CUT -> addSiteFault(network.cutSite(site, durationNanos), durationNanos);
+            case LINK_CUT -> addSiteFault(network.cutRandomLink(site, durationNanos), durationNanos);
+            case CITY_SPLIT -> addSiteFault(network.splitCity(site, durationNanos), durationNanos);
             case LINK_CHANGE -> network.changeRandomLink(site, durationNanos);
             case SITE_POWER_LOSS -> {
                 for (SimulatedNode member : city.listNodes(site)) {

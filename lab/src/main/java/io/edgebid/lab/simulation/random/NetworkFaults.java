@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts, slows and degrades the network, and schedules each repair. */
+/** Cuts, slows and degrades the network, and schedules each repair. A cut returns the sites on its one side. */
 final class NetworkFaults implements SimulationListener {
     private static final int REPLAYED_ENVELOPE_COUNT = 30;
     private static final int REPLAY_COUNT = 10;
@@ -102,15 +102,16 @@ final class NetworkFaults implements SimulationListener {
     }
 
     /** Leaves the node and one other site connected only to each other. */
-    void cutNodeWithOtherSite(SimulatedNode node, long durationNanos) {
+    List<String> cutNodeWithOtherSite(SimulatedNode node, long durationNanos) {
         String site = drawNeighbor(node.getId().site());
         Predicate<NodeId> isInside = id -> id.equals(node.getId()) || id.site().equals(site);
         addPartialCut(node, sent -> isInside.test(sent.sender()) != isInside.test(sent.receiver()), durationNanos);
         addCut(durationNanos, () -> recordSiteCut(site));
+        return List.of(site);
     }
 
-    void cutSitePair(String site, long durationNanos) {
-        addPartition(List.of(site, drawNeighbor(site)), null, durationNanos);
+    List<String> cutSitePair(String site, long durationNanos) {
+        return addPartition(List.of(site, drawNeighbor(site)), null, durationNanos);
     }
 
     void isolateNode(SimulatedNode node, long durationNanos) {
@@ -120,21 +121,21 @@ final class NetworkFaults implements SimulationListener {
         });
     }
 
-    void cutSite(String site, long durationNanos) {
-        addPartition(List.of(site), null, durationNanos);
+    List<String> cutSite(String site, long durationNanos) {
+        return addPartition(List.of(site), null, durationNanos);
     }
 
-    void cutRandomLink(String site, long durationNanos) {
-        addPartition(List.of(site), List.of(drawNeighbor(site)), durationNanos);
+    List<String> cutRandomLink(String site, long durationNanos) {
+        return addPartition(List.of(site), List.of(drawNeighbor(site)), durationNanos);
     }
 
-    void splitCity(String site, long durationNanos) {
+    List<String> splitCity(String site, long durationNanos) {
         String excluded = drawNeighbor(site);
         List<String> side = city.getDirectory().getSites().stream()
                 .map(Site::id)
                 .filter(id -> id.equals(site) || (!id.equals(excluded) && random.nextBoolean()))
                 .toList();
-        addPartition(side, null, durationNanos);
+        return addPartition(side, null, durationNanos);
     }
 
     void changeRandomLink(String site, long durationNanos) {
@@ -224,13 +225,14 @@ final class NetworkFaults implements SimulationListener {
         return link.from().equals(site) ? link.to() : link.from();
     }
 
-    private void addPartition(List<String> sites, @Nullable List<String> others, long durationNanos) {
+    private List<String> addPartition(List<String> sites, @Nullable List<String> others, long durationNanos) {
         boolean oneWay = random.nextInt(4) == 0;
         addCut(durationNanos, () -> {
             WorkloadEvent.Partition partition = new WorkloadEvent.Partition(history.getNowMs(), sites, others, oneWay);
             changeLinks(partition::applyTo);
             history.recordLinkFault(partition);
         });
+        return sites;
     }
 
     /** The history records it as an isolation of {@code node}. */

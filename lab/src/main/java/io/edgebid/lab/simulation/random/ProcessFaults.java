@@ -23,22 +23,26 @@ final class ProcessFaults {
     private final NetworkFaults network;
     private final RandomGenerator random;
     private final Coverage coverage;
+    private final Consumer<NodeId> onKilled;
     private final Set<SimulatedNode> stoppedNodes = new HashSet<>();
     private final Map<SimulatedNode, Long> resumeNanosByNode = new HashMap<>();
     /** The node of each site that lost data, until the site has all of its replicas again. */
     private final Map<String, NodeId> dataLossBySite = new HashMap<>();
 
+    /** {@code onKilled} gets a node whose restart kills a process that is still shutting down. */
     ProcessFaults(
             SimulatedCity city,
             FaultHistory history,
             NetworkFaults network,
             RandomGenerator random,
-            Coverage coverage) {
+            Coverage coverage,
+            Consumer<NodeId> onKilled) {
         this.city = city;
         this.history = history;
         this.network = network;
         this.random = random;
         this.coverage = coverage;
+        this.onKilled = onKilled;
     }
 
     /** Returns whether the node is neither stopped, paused, stalled nor isolated. */
@@ -86,6 +90,9 @@ final class ProcessFaults {
         history.recordMachineFault((atMs, site, machine) -> new WorkloadEvent.Restart(atMs, site, machine, disk), node);
         stoppedNodes.remove(node);
         resumeNanosByNode.remove(node);
+        if (node.isAlive()) {
+            onKilled.accept(id);
+        }
         node.restart(disk);
     }
 
