@@ -88,7 +88,8 @@ final class CheckpointCheck {
         if (resultCount < readResultCount(placed.getInitialState())) {
             return "although its origin had stored " + readResultCount(placed.getInitialState());
         }
-        long endNanos = previous.getLastWorkNanos();
+        // A paused worker ends its execution only when it resumes, which can be long after the next has started.
+        long endNanos = Math.min(previous.getLastWorkNanos(), next.getStartNanos());
         boolean crashed = faults.stream()
                 .anyMatch(fault -> affects(fault, previous) && overlaps(fault, endNanos, next.getStartNanos()));
         if (previous.wasStopped() && !crashed) {
