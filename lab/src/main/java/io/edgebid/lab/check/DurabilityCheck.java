@@ -10,6 +10,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.ExecutionLine.Reason;
 import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import java.util.Optional;
@@ -121,12 +122,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                 && wait.overlaps(new Interval(source.getStartUs(), source.getEndUs()))
                                 && run.isDisrupted(origin, source.site(), wait))
                 || task.findExecutionBefore(wait.startUs())
-                        .filter(source -> source.stopReason() == null
-                                && run.getFaults()
-                                        .hasCrash(
-                                                source.site(),
-                                                source.machine(),
-                                                new Interval(source.endUs(), wait.endUs())))
+                        .filter(source -> hasEndedUnreported(source, origin, wait))
                         .isPresent()
                 || (run.getMaxStopUs() > 0
                         && task.executions().stream()
@@ -134,6 +130,13 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                         && source.startUs() < wait.endUs()
                                         && Math.min(source.stopUs(), source.endUs() + Execution.MAX_STEP_INTERVAL_US)
                                                 >= wait.startUs() + MAX_QUICK_STOP_US));
+    }
+
+    /** Returns whether a crash, or a completion at a site that is cut off, left the origin waiting for this execution. */
+    private boolean hasEndedUnreported(Execution source, String origin, Interval wait) {
+        return source.stopReason() == null
+                ? run.getFaults().hasCrash(source.site(), source.machine(), new Interval(source.endUs(), wait.endUs()))
+                : source.stopReason() == Reason.COMPLETED && run.isDisrupted(origin, source.site(), wait);
     }
 
     /** The recall of a task that is at home names its current execution, of whose end the origin may not have heard. */

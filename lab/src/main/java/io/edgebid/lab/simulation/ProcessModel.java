@@ -142,18 +142,18 @@ public final class ProcessModel {
 
         @Override
         public void stop() {
-            endAfter(stopNanos.getAsLong());
+            endAfter(stopNanos.getAsLong(), execution::stop);
         }
 
         @Override
         public void kill() {
-            endAfter(Math.min(stopNanos.getAsLong(), MAX_KILL_NANOS));
+            endAfter(Math.min(stopNanos.getAsLong(), MAX_KILL_NANOS), execution::kill);
         }
 
-        private void endAfter(long delayNanos) {
+        private void endAfter(long delayNanos, Runnable end) {
             loop.schedule(delayNanos, () -> {
                 if (!getProgress().hasEnded()) {
-                    execution.stop();
+                    end.run();
                     onEnded.accept(loop.nanoTime());
                 }
             });
