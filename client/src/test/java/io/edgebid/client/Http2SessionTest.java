@@ -89,7 +89,12 @@ class Http2SessionTest {
 
     private Channel openConnection(SiteClient client) throws InterruptedException {
         var health = client.getHealth();
-        Channel connection = first.takeRequest().sendResponse(HEALTH).getConnection();
+        Exchange request = first.takeRequest();
+        // An earlier offload's last attempt may have reached the node on a new connection.
+        while (request.headers().path().toString().endsWith("/offload")) {
+            request = first.takeRequest();
+        }
+        Channel connection = request.sendResponse(HEALTH).getConnection();
         health.join();
         return connection;
     }
