@@ -146,8 +146,12 @@ def check_drains(checker, calls):
             continue
         end_us = next((call["sent_us"] for call in calls[index:] if call["op"] == "undrain"), math.inf)
         admissions = {}
-        for line in checker.record.ledgers[site]:
-            admissions.setdefault((line["id"], line["machine"]), line)
+        ledger = checker.record.ledgers[site]
+        for line_index, line in enumerate(ledger):
+            # A move between two machines ends by releasing both its reservations, and committing the second again under a new id.
+            earlier = next((other for other in ledger[max(0, line_index - 2):line_index] if (line["event"], other["event"]) == ("commit", "release")
+                            and (strip_origin(other["task"]), other["machine"]) == (strip_origin(line["task"]), line["machine"])), None)
+            admissions.setdefault((line["id"], line["machine"]), admissions[earlier["id"], earlier["machine"]] if earlier else line)
         admitted = [line for line in admissions.values() if line["machine"] is not None
                     and machine in (None, line["machine"]) and drain["answered_us"] < line["time_us"] < end_us]
         checker.require(not admitted, "policy.admission_while_draining", drain, admitted)
