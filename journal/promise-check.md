@@ -504,8 +504,7 @@ The checker had written none of the product. The rules came from the docs.
 | A killed leader is replaced without waiting for its timeout | `recovery.failover` | |
 | Releases 0.2.0 and 0.3.0 share a city and a site | All, under `--upgrade-from` | |
 
-`damage` has a damage for each new session rule. It detected 87 of 88 on the record of seed 1004 and all but one on that of 1026; each
-record detected the one that the other missed.
+`damage` has a damage for each new session rule, and detected all of them on the record of seed 2007.
 
 ### Exceptions
 
@@ -521,4 +520,75 @@ record detected the one that the other missed.
 | A large state during an upgrade | **Added**: a host or an origin of 0.2.0 cannot hold it, and a winner of 0.2.0 is dropped if the state turns out large |
 | `events.change_without_event`, `status.counts` | **Added, and avoidable**: after the `placed` event of a prepared move, the task may turn `pending` and cease to be unreachable without an event. An event at the cut-over would remove it |
 | `P4.unacknowledged_move` | Accepts `make_room` at a site without watermarks. The check was wrong, and faults had hidden that |
+| `policy.admission_while_draining` | A move between two machines counts from its reservation, as any hold does. Its last commit has a new id, and the check was wrong |
 | `api.duration_not_carried` | Measures a process by its own reports, so its exit no longer counts. The limit is unchanged |
+
+### What ran
+
+Each session ran once, on its own virtual machine of 8 cores. `X` is `--executor process`, and `U` is `--upgrade-from` with 7aebb24.
+
+| Commit | Sessions | Result |
+|---|---|---|
+| 405ca8b | Seeds 1001 to 1012, three with `U` | Findings 1 to 3, and mistakes in the check |
+| 7c36919 | 1021 to 1026; 1031 and 1032 with `U` and other faults; 21 cases, `interface`, `operations` | Findings 3 to 5 |
+| 1439b70 | 1041 to 1047, three with one fault at a time | Finding 1 |
+| a49715e | 2001 to 2019: 11 with `X`, 5 with `U`, 511 faults, 266,018 calls; all 22 cases, `interface`, `operations` | 15 sessions and all the rest passed. Finding 3 in 2001, 2007 and 2008; finding 6 in 2003; the drain rule's mistake in 2007 |
+
+No session broke P1 to P5 or lost state outside the exceptions above. In the 17 sessions of a49715e whose figures were kept, a crash lost at most 7.0 s, `ready` was at most 1.1 s old, and a
+read during a failover took at most 79 ms (16 reads). Two answers took up to 2,039 ms, within a measured host stall. The most frequent notes were 1,591 reruns after completion and
+511 slow recoveries under overlapping faults or without room. They were not traced.
+
+**Power loss.** Nine hosts ran three sites, and a tenth kept moving 36 tasks with 1 MiB of state. Hosts lost power, with their unsynced writes, singly and a site at a time.
+The driver was a script outside the repository, with `task.py` and `consumer.py`.
+
+| Commit | Power cuts | Planned stops | Of those, lost work | Most work lost | Altered states, overlaps, tasks not ready at the end |
+|---|---|---|---|---|---|
+| 7c36919 | 18 | 1,584 | 1 | 4.4 s | 0 |
+| a49715e | 12 | 1,189 | 9 | 4.2 s | 0 |
+
+Each of those ten stops came within about a second of a power cut at its own machine or site.
+
+**Random seeds.** 11 of 43,000 failed on 7c36919, 11 of 45,000 on 1439b70, 7 of 33,000 on 58f8629, and 12 of seeds 1 to 100,000 on a49715e.
+
+| Seeds on a49715e | Cause |
+|---|---|
+| 65143 | Finding 10 |
+| 42714 | Finding 11 |
+| 89880 | A good task still fails on bad hardware after 20 minutes. Not traced |
+| 38670, 39432, 66834, 69898, 85938, 86898 | `CheckpointCheck` takes an execution that was killed at the end of its lease for a planned stop. Graceful shutdowns, which it no longer counts as faults, preceded that |
+| 6533, 93383 | `preparing` for a task that had completed at a source that was cut off. The checker looks only for a source that still has the capacity |
+| 67218 | An owed move began 20 s after its task resumed, and its stop ended 0.8 s after the check. Why it waited was not confirmed |
+
+`tools/seeded-bugs` detected 48 mutations on a49715e. The two single leadership checks that it is [known to miss](seeded-bugs.md) ran only on 1439b70, and were missed.
+
+### Findings
+
+| Finding | State on a49715e |
+|---|---|
+| 1. A prepared move has its `placed` event while the task still runs at its source, and none at the cut-over | Documented |
+| 2. A node logged an error at SIGTERM, for a task sent to its closed event loop | Fixed |
+| 3. A few tasks work 0.2 to 0.3 s longer than `duration_s`. In one traced case the node's loop had stalled for 352 ms; others started during a burst of process starts. With 1 MiB states, `System.gc()` blocked the loop for 80 to 285 ms, on small heaps | Open. The rule's limit is unchanged |
+| 4. At SIGTERM, a task that fitted on no other machine of its site waited for the node's slowest stop, up to 10 s | Fixed |
+| 5. With an origin of 0.2.0, a large state is lost when its task is recovered at another site | A limit of the upgrade |
+| 6. A node logs a warning with a stack trace if it accepts an API connection while it shuts down | Open |
+| 7. A cancelled task was not reported as stopped until its blob was written, 5.4 s with a stalled disk (seed 225970) | Fixed |
+| 8. A task that rested after six machines then retried the same bad ones for ever (9 seeds) | Reverted. It had been the answer to this review's remark on `HealthTest` |
+| 9. After three resumptions, an owed move waits 16 s or more although the faults are over (seed 331114) | Open. Random runs now last 70 s longer in that case |
+| 10. **An acknowledged offload is dropped.** Its source's lease was revoked, the move was negotiated again, and the source itself won | Open |
+| 11. `unknown` with a quorum, when the leader's disk stalls twice in the second half of a request | Open |
+
+### Changes to `lab/check`, the random checks and existing tests since 7aebb24
+
+From reading the changes.
+
+| Change | Weaker than needed? |
+|---|---|
+| `MoveBackoff` extends a run by 70 s, for every rule | Yes. A shorter backoff would avoid it (finding 9) |
+| A cancelled task may work for the run's longest stop | Yes. Its own stop may be 20 s shorter |
+| `SettlingCheck` waits ten more stops; the health and outage phases cap stops at 0.8 s | Slightly. Only a drain needs the first, and failing tasks never meet slow stops |
+| `HealthTest` no longer bounds the sites that a task which fails everywhere visits | Yes, though the one attempt at a bound caused finding 8 |
+| `ScaleTest` has absolute bounds | In part. They are lower, but allow 12% growth from 30 to 120 sites, where none was allowed |
+| Runs with slow stops were checked only after settling; `CheckpointCheck` excused lost state by a shutdown, or by a fault anywhere | Yes, and both were then tightened |
+| `lacksSlotsToRestart`, `mayBeShedding`, the claims in `DueMoves`, a commitment behind `preparing` | No, stricter |
+| `preparing` for a slow stop, a large state or a fault at the source; a completed task that a cancel saw as `cancelling` | No, needed |
+| `EventTest`, `RegressionTest`, `HandoverFailoverTest`, `LaterFormatTest`, `OverloadTest`, and the tests deleted with their rules | No |
