@@ -534,7 +534,7 @@ Each session ran once, on its own virtual machine of 8 cores. `X` is `--executor
 | 1439b70 | 1041 to 1047, three with one fault at a time | Finding 1 |
 | a49715e | 2001 to 2019: 11 with `X`, 5 with `U`, 511 faults, 266,018 calls; all 22 cases, `interface`, `operations` | 15 sessions and all the rest passed. Finding 3 in 2001, 2007 and 2008; finding 6 in 2003; the drain rule's mistake in 2007 |
 
-No session broke P1 to P5 or lost state outside the exceptions above. In the 17 sessions of a49715e whose figures were kept, a crash lost at most 7.0 s, `ready` was at most 1.1 s old, and a
+No session broke P1 to P5, apart from its notes, or lost state outside the exceptions above. In the 17 sessions of a49715e whose figures were kept, a crash lost at most 7.0 s, `ready` was at most 1.1 s old, and a
 read during a failover took at most 79 ms (16 reads). Two answers took up to 2,039 ms, within a measured host stall. The most frequent notes were 1,591 reruns after completion and
 511 slow recoveries under overlapping faults or without room. They were not traced.
 
@@ -552,11 +552,12 @@ Each of those ten stops came within about a second of a power cut at its own mac
 
 | Seeds on a49715e | Cause |
 |---|---|
-| 65143 | Finding 10 |
-| 42714 | Finding 11 |
+| 65143 | A shed whose answer was `unknown` replaced an acknowledged move, which the checker cannot see. We first took it for a dropped move |
+| 42714 | Finding 10 |
+| 66834 | A node got SIGTERM after graceful shutdowns had cost its site the quorum, so its task's last 4 s had nowhere to go. `CheckpointCheck` does not count that as a fault |
 | 89880 | A good task still fails on bad hardware after 20 minutes. Not traced |
-| 38670, 39432, 66834, 69898, 85938, 86898 | `CheckpointCheck` takes an execution that was killed at the end of its lease for a planned stop. Graceful shutdowns, which it no longer counts as faults, preceded that |
-| 6533, 93383 | `preparing` for a task that had completed at a source that was cut off. The checker looks only for a source that still has the capacity |
+| 38670, 39432, 69898, 85938, 86898 | `CheckpointCheck` takes an execution that was killed at the end of its lease for a planned stop. Graceful shutdowns, which it no longer counts as faults, preceded that. They pass since 70377966 |
+| 6533, 93383 | `preparing` for a task that had completed at a source that was cut off. The checker looks only for a source that still has the capacity. They pass since 70377966 |
 | 67218 | An owed move began 20 s after its task resumed, and its stop ended 0.8 s after the check. Why it waited was not confirmed |
 
 `tools/seeded-bugs` detected 48 mutations on a49715e. The two single leadership checks that it is [known to miss](seeded-bugs.md) ran only on 1439b70, and were missed.
@@ -569,13 +570,12 @@ Each of those ten stops came within about a second of a power cut at its own mac
 | 2. A node logged an error at SIGTERM, for a task sent to its closed event loop | Fixed |
 | 3. A few tasks work 0.2 to 0.3 s longer than `duration_s`. In one traced case the node's loop had stalled for 352 ms; others started during a burst of process starts. With 1 MiB states, `System.gc()` blocked the loop for 80 to 285 ms, on small heaps | Open. The rule's limit is unchanged |
 | 4. At SIGTERM, a task that fitted on no other machine of its site waited for the node's slowest stop, up to 10 s | Fixed |
-| 5. With an origin of 0.2.0, a large state is lost when its task is recovered at another site | A limit of the upgrade |
+| 5. With an origin of 0.2.0, a large state is lost when its task is recovered at another site | Documented |
 | 6. A node logs a warning with a stack trace if it accepts an API connection while it shuts down | Open |
 | 7. A cancelled task was not reported as stopped until its blob was written, 5.4 s with a stalled disk (seed 225970) | Fixed |
 | 8. A task that rested after six machines then retried the same bad ones for ever (9 seeds) | Reverted. It had been the answer to this review's remark on `HealthTest` |
-| 9. After three resumptions, an owed move waits 16 s or more although the faults are over (seed 331114) | Open. Random runs now last 70 s longer in that case |
-| 10. **An acknowledged offload is dropped.** Its source's lease was revoked, the move was negotiated again, and the source itself won | Open |
-| 11. `unknown` with a quorum, when the leader's disk stalls twice in the second half of a request | Open |
+| 9. After three resumptions, an owed move waits 16 s or more although the faults are over (seed 331114) | Listed as a known weakness. Random runs now last 70 s longer in that case |
+| 10. `unknown` with a quorum, when the leader's disk stalls twice in the second half of a request | Open |
 
 ### Changes to `lab/check`, the random checks and existing tests since 7aebb24
 
@@ -590,5 +590,5 @@ From reading the changes.
 | `ScaleTest` has absolute bounds | In part. They are lower, but allow 12% growth from 30 to 120 sites, where none was allowed |
 | Runs with slow stops were checked only after settling; `CheckpointCheck` excused lost state by a shutdown, or by a fault anywhere | Yes, and both were then tightened |
 | `lacksSlotsToRestart`, `mayBeShedding`, the claims in `DueMoves`, a commitment behind `preparing` | No, stricter |
-| `preparing` for a slow stop, a large state or a fault at the source; a completed task that a cancel saw as `cancelling` | No, needed |
+| `preparing` for a slow stop, a large state, or a fault at or on the way to the source; a completed task that a cancel saw as `cancelling` | No, needed |
 | `EventTest`, `RegressionTest`, `HandoverFailoverTest`, `LaterFormatTest`, `OverloadTest`, and the tests deleted with their rules | No |
