@@ -237,9 +237,12 @@ public final class SiteController {
     }
 
     private void raiseFormat() {
-        if (!context.getLedger().hasFormat(Ledger.FORMAT_VERSION)
-                && quorum.getCommonFormatVersion() >= Ledger.FORMAT_VERSION) {
-            context.write(LedgerRecord.newBuilder().setPutFormatVersion(Ledger.FORMAT_VERSION));
+        if (context.getLedger().hasFormat(Ledger.FORMAT_VERSION)) {
+            return;
+        }
+        int version = quorum.getCommonFormatVersion();
+        if (!context.getLedger().hasFormat(version)) {
+            context.write(LedgerRecord.newBuilder().setPutFormatVersion(version));
         }
     }
 

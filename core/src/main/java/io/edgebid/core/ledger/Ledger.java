@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     /** Each version so far only adds fields and records, so an earlier one needs no migration. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     /** The format of a ledger until its leader raises it. Every release with this wire protocol can apply it. */
     private static final int INITIAL_FORMAT_VERSION = 2;
