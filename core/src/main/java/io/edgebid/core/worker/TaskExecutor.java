@@ -5,6 +5,7 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs tasks for a worker. Every call comes from the node's event loop and must not block. */
 public interface TaskExecutor {
@@ -12,9 +13,21 @@ public interface TaskExecutor {
      * Starts the task, from the assignment's checkpoint if that has state.
      *
      * @param expiryNanos when the shortest lease that covers the task ends
-     * @param onEnded called on the event loop, with the time, if the execution ends between the worker's calls
+     * @param onChanged called on the event loop, with the time, as soon as the phase or the endpoint changes between the
+     *     worker's calls, and never inside one. A call without a change is harmless
      */
-    Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded);
+    Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged);
+
+    /**
+     * Loads the task's model and restores its checkpoint while the task still runs elsewhere. The assignment has no
+     * execution id and no fencing token, and its state is never a blob.
+     *
+     * @param onChanged as for {@link #start}, for {@link PreparedExecution#isPrepared} and the failure
+     * @return null if the model cannot be prepared, as one that publishes once it is launched
+     */
+    default @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
+        return null;
+    }
 
     /** Lists the models that this executor can run, or none if it can run any. */
     default List<String> listModels() {
@@ -51,6 +64,14 @@ public interface TaskExecutor {
         /** Returns whether the time since the previous {@link #advance} is running time, as loading is not. */
         default boolean isWorking() {
             return true;
+        }
+
+        /**
+         * Asks for a current checkpoint without stopping. {@code onTaken} gets the time once {@link #getProgress} has
+         * that state, changed or not, which may be inside this call. It need not run if the execution ends first.
+         */
+        default void requestCheckpoint(long nowNanos, LongConsumer onTaken) {
+            onTaken.accept(nowNanos);
         }
 
         /** Asks for a last checkpoint and ends the execution, which may take time. */
