@@ -27,6 +27,18 @@ public record Placeholders(String host, int port, List<Integer> slots, long fenc
         }
     }
 
+    /** Also rejects the placeholders whose values differ between the tasks of one model server. */
+    static void checkServerTemplate(String field, String template) {
+        checkTemplate(field, template);
+        for (MatchResult match : PLACEHOLDER.matcher(template).results().toList()) {
+            if ("slots".equals(match.group(2)) || "fencing_token".equals(match.group(2))) {
+                throw new IllegalArgumentException(
+                        "%s: a server has no %s; it gets each task's value in its instructions"
+                                .formatted(field, match.group()));
+            }
+        }
+    }
+
     public Placeholders withHost(String newHost) {
         return new Placeholders(newHost, port, slots, fencingToken);
     }

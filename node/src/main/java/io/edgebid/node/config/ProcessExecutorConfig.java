@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public record ProcessExecutorConfig(
     public static final String ENDPOINT_PATTERN = "[!-~]{1,256}";
     public static final int DEFAULT_FIRST_PORT = 7500;
     public static final int DEFAULT_LAST_PORT = 7999;
+    /** The statuses of this many, each with a checkpoint, fit one heartbeat. */
+    public static final int MAX_EXECUTION_COUNT = 500;
 
     private static final int DEFAULT_STOP_TIMEOUT_MS = 10_000;
     private static final int MAX_MODEL_COUNT = 256;
@@ -44,6 +47,9 @@ public record ProcessExecutorConfig(
     public ProcessExecutorConfig {
         ApiLimits.checkRange("the number of models", models.size(), 1, MAX_MODEL_COUNT);
         models.keySet().forEach(name -> ApiLimits.checkName("a model name", name));
+        if (models.containsKey(ANY_MODEL) && models.get(ANY_MODEL).server() != null) {
+            throw new IllegalArgumentException("the model * cannot have a server, since a server loads one model");
+        }
         int first =
                 ApiLimits.checkRange("first_port", requireNonNullElse(firstPort, DEFAULT_FIRST_PORT), 1024, MAX_PORT);
         ApiLimits.checkRange("last_port", requireNonNullElse(lastPort, DEFAULT_LAST_PORT), first, MAX_PORT);
@@ -101,6 +107,7 @@ public record ProcessExecutorConfig(
      * @param startupTimeoutS how long a process may take to become ready
      * @param heartbeatTimeoutS how long a working process may go without a report
      * @param secretDirectory holds a file for each secret that this model's tasks may refer to
+     * @param server set if the command is a model server, and not one task
      */
     public record Model(
             List<String> command,
@@ -110,7 +117,8 @@ public record ProcessExecutorConfig(
             @Nullable Double startupTimeoutS,
             @Nullable Double heartbeatTimeoutS,
             @Nullable Probe probe,
-            @Nullable String secretDirectory) {
+            @Nullable String secretDirectory,
+            @Nullable Server server) {
         public static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
 
         public Model {
@@ -140,9 +148,11 @@ public record ProcessExecutorConfig(
         }
 
         private void checkPlaceholders(String field) {
-            command.forEach(argument -> Placeholders.checkTemplate(field + ".command", argument));
-            getEnvironment()
-                    .forEach((name, value) -> Placeholders.checkTemplate(field + ".environment." + name, value));
+            BiConsumer<String, String> check =
+                    server == null ? Placeholders::checkTemplate : Placeholders::checkServerTemplate;
+            command.forEach(argument -> check.accept(field + ".command", argument));
+            getEnvironment().forEach((name, value) -> check.accept(field + ".environment." + name, value));
+            check.accept(field + ".probe.url", probe == null ? "" : probe.url());
             Placeholders.checkTemplate(field + ".endpoint", requireNonNullElse(endpoint, ""));
         }
 
@@ -157,7 +167,25 @@ public record ProcessExecutorConfig(
                             startupTimeoutS,
                             heartbeatTimeoutS,
                             probe,
-                            resolve.apply(secretDirectory));
+                            resolve.apply(secretDirectory),
+                            server);
+        }
+    }
+
+    /**
+     * The limits of a model server (docs/model-servers.md).
+     *
+     * @param weightsMib the memory that it needs without any task
+     * @param loadTimeS the estimate of its load time until one has been measured
+     */
+    public record Server(
+            int maxTasks, int weightsMib, @Nullable Double loadTimeS) {
+        public static final double DEFAULT_LOAD_TIME_S = 10;
+
+        public Server {
+            ApiLimits.checkRange("max_tasks", maxTasks, 1, MAX_EXECUTION_COUNT);
+            ApiLimits.checkRange("weights_mib", weightsMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+            checkSeconds("load_time_s", loadTimeS);
         }
     }
 

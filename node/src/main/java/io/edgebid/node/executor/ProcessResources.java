@@ -1,6 +1,7 @@
 package io.edgebid.node.executor;
 
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.BitSet;
@@ -9,8 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Gives each task process a port, and accelerator slots that no other process on its machine has. */
 final class ProcessResources {
-    /** The statuses of this many, each with a checkpoint, fit one heartbeat. */
-    private static final int MAX_PROCESS_COUNT = 500;
+    private static final int MAX_PROCESS_COUNT = ProcessExecutorConfig.MAX_EXECUTION_COUNT;
 
     private final int firstPort;
     private final int portCount;
