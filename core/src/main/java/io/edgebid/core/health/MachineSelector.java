@@ -4,12 +4,14 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
+import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.function.IntPredicate;
 
@@ -56,6 +58,14 @@ public final class MachineSelector {
         return terms.getLastResort() && !terms.getRunning()
                 ? any
                 : new Admission.Declined(DeclineReason.DECLINE_REASON_QUARANTINED);
+    }
+
+    /** Estimates how soon the machine can serve a task that has not started there. */
+    public Readiness estimateReadiness(int machine, TaskSpec spec) {
+        boolean loaded = context.getLedger().getReservations().listHostedOnMachine(machine).stream()
+                .anyMatch(hosted -> hosted.getExecutionId() != 0
+                        && hosted.getSpec().getModel().equals(spec.getModel()));
+        return new Readiness(!workers.runsProcesses() && (!loaded || spec.getKind() == TaskKind.TASK_KIND_CHAT), 0);
     }
 
     /** Returns whether it is worth freeing capacity on the machine for the task. */

@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Announcement;
@@ -210,10 +211,13 @@ public final class Bidder {
     private void sendBid(Reservation hold) {
         Bid previous = unawardedBidsByHoldId.remove(hold.getHoldId());
         boolean wasDeclined = openAnnouncements.containsKey(new AnnouncementKey(hold.getOrigin(), hold.getAttemptId()));
+        Readiness readiness = capacityPolicy.estimateReadiness(hold.getMachine(), hold.getSpec());
         Bid bid = Bid.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(hold))
                 .setMachine(hold.getMachine())
                 .setPrice(computePrice(hold.getSpec(), hold.getMachine()))
+                .setPreparationRequired(readiness.preparationRequired())
+                .setReadyNanos(readiness.readyNanos())
                 .setRevision(previous != null ? previous.getRevision() + 1 : wasDeclined ? 1 : 0)
                 .setAccepted(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)
                 .build();

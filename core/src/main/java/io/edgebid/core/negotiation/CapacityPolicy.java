@@ -6,6 +6,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.SitePolicy;
@@ -101,6 +102,10 @@ public final class CapacityPolicy {
     /** Returns whether it is worth freeing capacity on the machine for the task. */
     public boolean canRun(int machine, TaskSpec spec) {
         return selector.canRun(machine, spec) && !isAtTaskLimit(context.getSiteId());
+    }
+
+    public Readiness estimateReadiness(int machine, TaskSpec spec) {
+        return selector.estimateReadiness(machine, spec);
     }
 
     private boolean lacksModel(int machine, TaskSpec spec) {

@@ -181,7 +181,8 @@ public final class Manager {
                 negotiation.trace.setWinner(offer);
                 finish(
                         negotiation,
-                        new NegotiationResult.Awarded(offer.toPlacement(), negotiation.roundCount, negotiation.trace));
+                        new NegotiationResult.Awarded(
+                                offer.toPlacement(), offer.getReadiness(), negotiation.roundCount, negotiation.trace));
                 return;
             } else if (offer.getState() == Offer.State.BID) {
                 best = best == null || offer.bid.getPrice() < best.bid.getPrice() ? offer : best;

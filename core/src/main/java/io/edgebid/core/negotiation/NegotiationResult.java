@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
@@ -12,7 +13,8 @@ public sealed interface NegotiationResult {
     NegotiationTrace trace();
 
     /** The winner has durably recorded the award. The caller must confirm or release it. */
-    record Awarded(Placement placement, int roundCount, NegotiationTrace trace) implements NegotiationResult {}
+    record Awarded(Placement placement, Readiness readiness, int roundCount, NegotiationTrace trace)
+            implements NegotiationResult {}
 
     /** No site holds anything for the task. */
     record Refused(RefusalReason reason, List<CandidateView> candidates, int roundCount, NegotiationTrace trace)

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Attempt;
@@ -79,6 +80,10 @@ final class Offer {
                 .setTaskId(announcement.getSpec().getId())
                 .setId(announcement.getAttemptId())
                 .build();
+    }
+
+    Readiness getReadiness() {
+        return new Readiness(bid.getPreparationRequired(), bid.getReadyNanos());
     }
 
     Placement toPlacement() {

@@ -11,4 +11,6 @@ public interface ExecutionListener {
     default void onStep(long nowNanos) {}
 
     default void onExecutionStopped(Assignment assignment, StopReason reason, long nowNanos) {}
+
+    default void onModelChanged(ModelStore.Entry entry, long nowNanos) {}
 }

@@ -29,6 +29,10 @@ public interface TaskExecutor {
         return null;
     }
 
+    default ModelStore getModelStore() {
+        return ModelStore.NONE;
+    }
+
     /** Lists the models that this executor can run, or none if it can run any. */
     default List<String> listModels() {
         return List.of();

@@ -78,6 +78,7 @@ public final class Worker {
         this.blobs = blobs;
         this.listener = listener;
         this.reportSender = reportSender;
+        executor.getModelStore().setListener(listener::onModelChanged);
     }
 
     public boolean hasLease(long nowNanos) {

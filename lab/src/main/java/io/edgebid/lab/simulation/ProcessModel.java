@@ -3,6 +3,7 @@ package io.edgebid.lab.simulation;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
@@ -96,6 +97,11 @@ public final class ProcessModel {
                 },
                 (spec, resultCount) -> sizer.chooseSize(spec, resultCount));
         return new TaskExecutor() {
+            @Override
+            public ModelStore getModelStore() {
+                return executor.getModelStore();
+            }
+
             @Override
             public List<String> listModels() {
                 return models;

@@ -7,11 +7,10 @@ import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.executor.FaultInjector.Fault;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedExecutor implements TaskExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedExecutor.class);
 
-    private final Map<ModelKey, ResidentModel> residentModels = new HashMap<>();
+    private final SimulatedModels models = new SimulatedModels();
     private final SlotAllocator slotAllocator = new SlotAllocator();
     private final FaultInjector faults;
     private final SimulatedStates.Sizer sizer;
@@ -55,6 +54,11 @@ public final class SimulatedExecutor implements TaskExecutor {
         }
     }
 
+    @Override
+    public ModelStore getModelStore() {
+        return models;
+    }
+
     private static long readResultCount(Assignment assignment) {
         ByteString state = assignment.getCheckpoint().getState();
         OptionalLong resultCount = SimulatedStates.readResultCount(state);
@@ -68,22 +72,11 @@ public final class SimulatedExecutor implements TaskExecutor {
         return resultCount.orElse(0);
     }
 
-    private record ModelKey(int machine, String model) {}
-
-    private static final class ResidentModel {
-        final long loadedNanos;
-        int referenceCount;
-
-        ResidentModel(long loadedNanos) {
-            this.loadedNanos = loadedNanos;
-        }
-    }
-
     private final class SimulatedExecution implements Execution {
         private final TaskSpec spec;
         private final WorkProfile profile;
-        private final ModelKey modelKey;
-        private final ResidentModel model;
+        private final int machine;
+        private final SimulatedModels.Model model;
         private final List<Integer> slots;
         private final Fault fault;
         private final long initialResultCount;
@@ -97,14 +90,13 @@ public final class SimulatedExecutor implements TaskExecutor {
             this.slots = slots;
             spec = assignment.getSpec();
             profile = WorkProfile.of(spec);
-            modelKey =
-                    new ModelKey(assignment.getMachine(), assignment.getSpec().getModel());
-            model = residentModels.computeIfAbsent(modelKey, _ -> new ResidentModel(nowNanos + profile.loadNanos()));
-            model.referenceCount++;
+            machine = assignment.getMachine();
+            model = models.acquireModel(assignment, nowNanos);
             fault = faults.chooseFault(assignment, slots);
             initialResultCount = readResultCount(assignment);
             startNanos = nowNanos;
-            workStartNanos = Math.max(nowNanos, model.loadedNanos) + profile.computeResumeNanos(initialResultCount);
+            workStartNanos =
+                    Math.max(nowNanos, model.getLoadedNanos()) + profile.computeResumeNanos(initialResultCount);
             advancedNanos = nowNanos;
             progress = new Progress(EXECUTION_PHASE_STARTED, slots, ByteString.EMPTY);
             updateReadiness();
@@ -132,8 +124,7 @@ public final class SimulatedExecutor implements TaskExecutor {
         }
 
         private void updateReadiness() {
-            boolean ready =
-                    advancedNanos >= model.loadedNanos && advancedNanos - startNanos < fault.notReadyDelayNanos();
+            boolean ready = model.isLoaded(advancedNanos) && advancedNanos - startNanos < fault.notReadyDelayNanos();
             if (ready && progress.phase() == EXECUTION_PHASE_STARTED) {
                 progress = new Progress(EXECUTION_PHASE_READY, slots, progress.state());
             } else if (!ready && progress.phase() == EXECUTION_PHASE_READY) {
@@ -166,10 +157,8 @@ public final class SimulatedExecutor implements TaskExecutor {
             if (progress.hasEnded()) {
                 return;
             }
-            if (--model.referenceCount == 0) {
-                residentModels.remove(modelKey);
-            }
-            slotAllocator.release(modelKey.machine(), slots);
+            model.release(advancedNanos);
+            slotAllocator.release(machine, slots);
             long resultCount = countResults();
             ByteString state = SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
             progress = new Progress(EXECUTION_PHASE_STOPPED, slots, state, "", "", "", failure);

@@ -1,5 +1,7 @@
 package io.edgebid.node.executor;
 
+import io.edgebid.core.model.Models;
+import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 
@@ -19,13 +21,17 @@ record WorkProfile(
     private static final long FRAME_INTERVAL_NANOS = SECOND / 30;
     private static final long CONTEXT_TOKEN_COUNT = 8_192;
 
-    /** Takes the task's memory as the size of its model, so that every model name has a profile. */
     static WorkProfile of(TaskSpec spec) {
+        return of(Models.toModelSpec(spec));
+    }
+
+    /** Takes the task's memory as the size of its model, so that every model name has a profile. */
+    static WorkProfile of(ModelSpec spec) {
         return spec.getKind() == TaskKind.TASK_KIND_CHAT ? createChatProfile(spec) : createCameraProfile(spec);
     }
 
     /** YOLO detectors take 1.7 to 11.8 ms per 640-pixel frame on a T4. Start-up is assumed to take 1 to 5 s. */
-    private static WorkProfile createCameraProfile(TaskSpec spec) {
+    private static WorkProfile createCameraProfile(ModelSpec spec) {
         double size = Math.min(1, spec.getMemoryMib() / 24_576.0);
         long frameNanos = Math.round((1.7 + 10.1 * size) * MILLISECOND);
         return new WorkProfile(
@@ -36,7 +42,7 @@ record WorkProfile(
      * Scales Llama 3 8B in FP16 on a 24 GiB accelerator: 25 s to load, 6,000 tokens/s to prefill, 50 tokens/s to
      * decode. A turn has the median lengths of the Azure 2023 conversation trace, then an assumed 30 s of idling.
      */
-    private static WorkProfile createChatProfile(TaskSpec spec) {
+    private static WorkProfile createChatProfile(ModelSpec spec) {
         double size = Math.clamp(spec.getMemoryMib() / 24_576.0, 0.1, 20);
         return new WorkProfile(
                 Math.round(size * 25 * SECOND),
