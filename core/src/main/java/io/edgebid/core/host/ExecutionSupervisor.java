@@ -12,6 +12,7 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
@@ -304,15 +305,14 @@ public final class ExecutionSupervisor {
             return;
         } else if (workers.isAvailable(reservation.getMachine())
                 && SiteLeases.allowsStart(context, siteLeases, reservation)) {
+            Machine machine = context.getSite().machines().get(reservation.getMachine());
             Assignment.Builder assignment = Assignment.newBuilder()
                     .setExecutionId(executionId)
                     .setOrigin(reservation.getOrigin())
                     .setSpec(reservation.getSpec())
                     .setMachine(reservation.getMachine())
-                    .setMachineSlotCount(context.getSite()
-                            .machines()
-                            .get(reservation.getMachine())
-                            .acceleratorSlots())
+                    .setMachineSlotCount(machine.acceleratorSlots())
+                    .addAllDevices(machine.describeDevices(reservation.getDeviceIdsList()))
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setCheckpoint(reservation.getCheckpoint())
                     .addAllExcludedSlots(health.listAvoidedSlots(reservation));

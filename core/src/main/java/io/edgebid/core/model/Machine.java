@@ -1,5 +1,8 @@
 package io.edgebid.core.model;
 
+import io.edgebid.core.proto.DeviceSlots;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,23 +10,53 @@ import org.jspecify.annotations.Nullable;
  *
  * @param node the {@link NodeId#index} of the process that runs its tasks
  * @param absent true if the index is unused: its machine was removed, or is only in a newer directory
+ * @param devices null if its slots are interchangeable. The slot indexes follow the order of the list
  */
 public record Machine(
         int node,
         int acceleratorSlots,
         int memoryMib,
-        @Nullable Boolean absent) {
+        @Nullable Boolean absent,
+        @Nullable List<Device> devices) {
+    public Machine {
+        if (devices != null) {
+            devices = List.copyOf(devices);
+            Device.checkList(devices, acceleratorSlots);
+        }
+    }
+
     public Machine(int node, int acceleratorSlots, int memoryMib) {
-        this(node, acceleratorSlots, memoryMib, null);
+        this(node, acceleratorSlots, memoryMib, null, null);
     }
 
     /** To the leader it is a machine that never reports, so any lease that it has ends as after a crash. */
     public static Machine createAbsent(int index) {
-        return new Machine(index, 0, 0, true);
+        return new Machine(index, 0, 0, true, null);
     }
 
     public boolean isPresent() {
         return !Boolean.TRUE.equals(absent);
+    }
+
+    public List<Device> listDevices() {
+        return devices == null ? List.of() : devices;
+    }
+
+    /** Returns those of its devices that have one of the {@code ids}, each with its slot indexes. */
+    public List<DeviceSlots> describeDevices(List<String> ids) {
+        List<DeviceSlots> described = new ArrayList<>();
+        int firstSlot = 0;
+        for (Device device : listDevices()) {
+            if (ids.contains(device.id())) {
+                described.add(DeviceSlots.newBuilder()
+                        .setId(device.id())
+                        .setFirstSlot(firstSlot)
+                        .setSlotCount(device.slots())
+                        .build());
+            }
+            firstSlot += device.slots();
+        }
+        return described;
     }
 
     public Resources toResources() {

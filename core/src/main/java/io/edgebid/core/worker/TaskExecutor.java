@@ -3,6 +3,7 @@ package io.edgebid.core.worker;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ModelServerLimits;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public interface TaskExecutor {
 
     /** Lists the models that this executor can run, or none if it can run any. */
     default List<String> listModels() {
+        return List.of();
+    }
+
+    /** Lists the models whose tasks share a server, so that the leader admits no more than each can hold. */
+    default List<ModelServerLimits> listModelServers() {
         return List.of();
     }
 

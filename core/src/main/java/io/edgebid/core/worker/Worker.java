@@ -408,6 +408,7 @@ public final class Worker {
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())
                 .setMaxSlotsPerExecution(executor.getMaxSlotsPerExecution())
+                .addAllModelServers(executor.listModelServers())
                 .addAllModels(executor.listModels());
     }
 }

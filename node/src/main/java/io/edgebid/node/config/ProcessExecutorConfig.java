@@ -215,7 +215,8 @@ public record ProcessExecutorConfig(
 
         public Probe {
             Placeholders.checkTemplate("url", url);
-            URI example = URI.create(new Placeholders("host", DEFAULT_FIRST_PORT, List.of(0), 1).expandText(url));
+            URI example =
+                    URI.create(new Placeholders("host", DEFAULT_FIRST_PORT, List.of(0), List.of(), 1).expandText(url));
             boolean supported = "http".equalsIgnoreCase(example.getScheme())
                     || ("tcp".equalsIgnoreCase(example.getScheme()) && example.getPort() > 0);
             if (!supported || example.getHost() == null || example.getPort() > MAX_PORT) {

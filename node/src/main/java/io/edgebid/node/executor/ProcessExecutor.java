@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig;
@@ -176,7 +177,13 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 assignment,
                 model,
                 new Placeholders(
-                        host.getListenAddress(), allocation.port(), allocation.slots(), assignment.getFencingToken()),
+                        host.getListenAddress(),
+                        allocation.port(),
+                        allocation.slots(),
+                        assignment.getDevicesList().stream()
+                                .map(DeviceSlots::getId)
+                                .toList(),
+                        assignment.getFencingToken()),
                 new SecretReferences(secretDirectory == null ? null : fileSystem.resolvePath(secretDirectory)),
                 fileSystem,
                 config.getStopTimeoutMs());

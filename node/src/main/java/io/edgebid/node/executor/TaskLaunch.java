@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one execution of a model's command is started with. */
 record TaskLaunch(
@@ -26,6 +27,7 @@ record TaskLaunch(
             String parameters,
             long fencingToken,
             List<Integer> slots,
+            @Nullable List<String> devices,
             String host,
             int port,
             String checkpoint) {}
@@ -41,6 +43,9 @@ record TaskLaunch(
         List<String> command = model.command().stream().map(values::expandText).toList();
         Map<String, String> environment = new HashMap<>(model.getEnvironment());
         environment.replaceAll((_, value) -> values.expandText(value));
+        if (!values.devices().isEmpty()) {
+            environment.putIfAbsent("EDGEBID_DEVICES", String.join(",", values.devices()));
+        }
         return fileSystem.startProcess(creatorPid, command, environment);
     }
 
@@ -57,6 +62,7 @@ record TaskLaunch(
                 secrets.resolveReferences(assignment.getSpec().getParameters()),
                 assignment.getFencingToken(),
                 values.slots(),
+                values.devices().isEmpty() ? null : values.devices(),
                 values.host(),
                 values.port(),
                 assignment.getCheckpoint().getState().toStringUtf8());

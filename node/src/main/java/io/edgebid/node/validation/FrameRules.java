@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.ProtocolMessageEnum;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -129,6 +130,10 @@ final class FrameRules {
             entry(".rtt_samples_micros", 256),
             entry(".models", 1024),
             entry(".slots", 1024),
+            entry(".devices", Device.MAX_COUNT_PER_MACHINE),
+            entry(".device_ids", Device.MAX_COUNT_PER_MACHINE),
+            entry(".model_servers", 1024),
+            entry(".max_task_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_memory_mib", Site.MAX_MACHINE_COUNT),
             entry(".machines", Site.MAX_MACHINE_COUNT),
