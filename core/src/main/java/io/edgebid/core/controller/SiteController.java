@@ -176,19 +176,19 @@ public final class SiteController {
 
     /** Returns whether no message or command waits for the next output. */
     public boolean isOutputDeferrable() {
-        return context.isOutputDeferrable() && !components.workers.hasCommands();
+        return context.isOutputDeferrable() && !components.workers.getCommands().hasCommands();
     }
 
     /** Returns the frames for this site's nodes that wait for no commit. */
     public List<Output.NodeFrame> takeImmediateFrames() {
-        List<Output.NodeFrame> frames = components.workers.takeSuspensions();
+        List<Output.NodeFrame> frames = components.workers.getCommands().takeSuspensions();
         components.blobs.drainFrames(frames);
         return frames;
     }
 
     /** Returns everything decided since the last call, or null if there is nothing. */
     public @Nullable Output takeOutput() {
-        components.workers.flush();
+        components.workers.getCommands().flush();
         return context.takeOutput();
     }
 

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.health.Quarantines;
-import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
+import io.edgebid.core.lease.WorkerCommands;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
@@ -14,22 +14,14 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
-import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LeaseGrant;
-import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.PlacementPhase;
-import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
-import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
-import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.LinkedHashMap;
@@ -53,16 +45,17 @@ public final class ExecutionSupervisor {
     static final int MAX_TASKS_PER_TICK = 1000;
 
     private final LeaderContext context;
-    private final PeerTable peers;
+    private final WorkerCommands commands;
     private final WorkerLeases workers;
     private final SiteLeaseHolder siteLeases;
     private final ReservationTable reservations;
     private final RelocationHolds relocations;
-    private final RestartBackoff backoff;
+
     private final ExecutionTable executions;
     private final StatusReporter reporter;
     private final RestartPlanner restarts;
     private final HealthMonitor health;
+    private final ExecutionRecorder recorder;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
 
@@ -74,17 +67,17 @@ public final class ExecutionSupervisor {
             MachineSelector selector,
             Quarantines quarantines) {
         this.context = context;
-        this.peers = peers;
+        this.commands = workers.getCommands();
         this.workers = workers;
         this.siteLeases = siteLeases;
         this.reservations = context.getLedger().getReservations();
         this.relocations = new RelocationHolds(context);
-        this.backoff = new RestartBackoff(context);
+        RestartBackoff backoff = new RestartBackoff(context);
         this.executions = new ExecutionTable(context);
-        this.reporter =
-                new StatusReporter(context, workers, siteLeases, executions, relocations, backoff, this::isConfined);
+        this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff, peers);
         this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
         this.health = new HealthMonitor(context, executions, quarantines);
+        this.recorder = new ExecutionRecorder(context, executions, relocations, backoff, health, reporter);
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */
@@ -108,7 +101,7 @@ public final class ExecutionSupervisor {
         if (report.getLeaseReleased()) {
             recoverLapsedMachines();
             context.requireLeadership();
-            workers.acknowledgeRelease(node, report);
+            commands.acknowledgeRelease(node, report);
         }
     }
 
@@ -119,16 +112,16 @@ public final class ExecutionSupervisor {
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             if (reservation == null) {
                 if (status.hasAssignment()) {
-                    reportLateCompletion(status.getAssignment());
+                    recorder.reportLateCompletion(status.getAssignment());
                 }
-                workers.forgetExecution(node, status.getExecutionId());
+                commands.forgetExecution(node, status.getExecutionId());
             } else if (running) {
-                recordProgress(reservation, status);
+                recorder.recordProgress(reservation, status);
             } else {
-                update(endExecution(reservation, status));
+                update(recorder.endExecution(reservation, status));
                 if (status.hasAssignment()) {
                     // Or the next heartbeat would repeat the completion as a late one.
-                    workers.forgetExecution(node, status.getExecutionId());
+                    commands.forgetExecution(node, status.getExecutionId());
                 }
                 context.endTransaction();
             }
@@ -139,7 +132,7 @@ public final class ExecutionSupervisor {
     public void handleStoredStatus(ExecutionStatus status, boolean running) {
         Reservation reservation = reservations.findByExecutionId(status.getExecutionId());
         if (reservation != null && !running) {
-            update(endExecution(reservation, status));
+            update(recorder.endExecution(reservation, status));
         } else if (reservation != null
                 && Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())) {
             context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()));
@@ -239,7 +232,7 @@ public final class ExecutionSupervisor {
     }
 
     void suspend(Reservation reservation) {
-        if (isConfined(reservation)) {
+        if (reporter.isConfined(reservation)) {
             reportStatus(reservation);
         } else if (reservation.getExecutionId() == 0) {
             update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
@@ -283,24 +276,12 @@ public final class ExecutionSupervisor {
         reporter.reportStatus(reservation);
     }
 
-    /**
-     * Returns whether the task's origin is of release 0.2.0, which would place it elsewhere without its blob. Such a task
-     * is never reported suspended: it restarts here, and the origin refuses the move at its deadline.
-     */
-    private boolean isConfined(ReservationOrBuilder reservation) {
-        if (!reservation.getCheckpoint().hasBlob() || context.isLocal(reservation.getOrigin())) {
-            return false;
-        }
-        Peer origin = peers.getPeer(reservation.getOrigin());
-        return origin.getReceiptNanos() != Timing.NEVER && !origin.hasFormat(Checkpoints.BLOB_FORMAT_VERSION);
-    }
-
     private void instructWorker(Reservation reservation) {
         long executionId = reservation.getExecutionId();
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
-            workers.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
+            commands.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
         } else if (isStopping(reservation)) {
-            workers.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
+            commands.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
         } else if (executions.findProgress(reservation) != null) {
             return;
         } else if (workers.isAvailable(reservation.getMachine())
@@ -319,110 +300,9 @@ public final class ExecutionSupervisor {
             if (!context.isLocal(reservation.getOrigin())) {
                 assignment.setLease(siteLeases.getLeaseId(reservation));
             }
-            workers.startExecution(assignment.build());
+            commands.startExecution(assignment.build());
         }
         scheduleRetry(reservation);
-    }
-
-    /** The worker was cut off until its lease was over. The status names no attempt, so it frees no capacity by itself. */
-    private void reportLateCompletion(Assignment assignment) {
-        context.send(
-                assignment.getOrigin(),
-                SiteMessage.newBuilder()
-                        .setStatus(PlacementStatus.newBuilder()
-                                .setAttempt(Attempt.newBuilder()
-                                        .setTaskId(assignment.getSpec().getId()))
-                                .setEpoch(FencingToken.getEpoch(assignment.getFencingToken()))
-                                .setPhase(PlacementPhase.PLACEMENT_PHASE_COMPLETED)));
-    }
-
-    private void recordProgress(Reservation reservation, ExecutionStatus status) {
-        ExecutionProgress previous = executions.findProgress(reservation);
-        ExecutionProgress progress = previous == null ? ExecutionProgress.of(status) : previous.advance(status);
-        if (progress == null) {
-            return;
-        }
-        executions.putProgress(progress);
-        FailureHistory failures = health.recordProgress(reservation, progress);
-        boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint());
-        boolean failuresChanged = !failures.equals(reservation.getFailures());
-        boolean errorChanged =
-                hasCheckpointResult(status) && !status.getCheckpointError().equals(reservation.getCheckpointError());
-        Reservation stored = reservation;
-        if (stateChanged || failuresChanged || errorChanged) {
-            Reservation.Builder changed = reservation.toBuilder();
-            copyCheckpointError(status, changed);
-            if (stateChanged) {
-                changed.setCheckpoint(status.getCheckpoint());
-            }
-            if (failuresChanged) {
-                changed.setFailures(failures);
-            }
-            stored = context.writeReservation(changed);
-            context.endTransaction();
-        }
-        if (previous == null) {
-            reporter.reportStart(stored);
-        } else if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
-            reportStatus(stored);
-        }
-    }
-
-    /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
-    private Reservation.Builder endExecution(Reservation reservation, ExecutionStatus lastStatus) {
-        Reservation.Builder ended = reservation.toBuilder().clearExecutionId();
-        ended.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), lastStatus.getCheckpoint()));
-
-        if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_FAILED) {
-            ended.setFailures(health.recordFailure(reservation, lastStatus));
-            backoff.startBackoff(ended);
-        } else if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
-            health.recordCompletion(reservation, lastStatus);
-        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                && context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
-            recordDeparture(reservation);
-        }
-        copyCheckpointError(lastStatus, ended);
-        boolean suspending = executions.isSuspending(reservation);
-        executions.removeExecution(reservation);
-        if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
-            if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
-                ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);
-            } else if (suspending && !isConfined(ended)) {
-                ended.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
-            }
-        }
-        relocations.consumeHold(reservation.getExecutionId(), ended);
-        return ended;
-    }
-
-    /** In the transaction of the stop, so that no leader finds the task gone and the drain done. */
-    private void recordDeparture(Reservation reservation) {
-        Departure.Builder departure = Departure.newBuilder()
-                .setHoldId(reservation.getHoldId())
-                .setOrigin(reservation.getOrigin())
-                .setTaskId(reservation.getSpec().getId())
-                .setMachine(reservation.getMachine())
-                .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
-        ExecutionProgress progress = executions.findProgress(reservation);
-        if (progress == null || !progress.hasBeenReady()) {
-            departure.setReadyTimeoutMs(Math.max(
-                    0,
-                    Uptime.STABLE_DURATION_MS
-                            - (progress == null ? 0 : progress.getUptime().durationMs())));
-        }
-        context.write(LedgerRecord.newBuilder().setPutDeparture(departure));
-    }
-
-    private static void copyCheckpointError(ExecutionStatus status, Reservation.Builder reservation) {
-        if (hasCheckpointResult(status)) {
-            reservation.setCheckpointError(status.getCheckpointError());
-        }
-    }
-
-    /** An execution that has reported no checkpoint says nothing about an earlier one's. */
-    private static boolean hasCheckpointResult(ExecutionStatus status) {
-        return !status.getCheckpointError().isEmpty() || Checkpoints.hasState(status.getCheckpoint());
     }
 
     private void recoverLapsedMachines() {
@@ -442,7 +322,7 @@ public final class ExecutionSupervisor {
                             progress == null ? ExecutionStatus.newBuilder() : progress.status().toBuilder();
                     // The reservation has that blob or a later one, which waited while this status passed.
                     lastStatus.getCheckpointBuilder().clearBlob();
-                    reportStatus(context.writeReservation(endExecution(reservation, lastStatus.build())));
+                    reportStatus(context.writeReservation(recorder.endExecution(reservation, lastStatus.build())));
                     retryDueNanos.put(reservation.getHoldId(), context.getNowNanos());
                     context.endTransaction();
                 }

@@ -6,9 +6,13 @@ import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.HashSet;
@@ -16,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
@@ -32,7 +35,7 @@ final class StatusReporter {
     private final ExecutionTable executions;
     private final RelocationHolds relocations;
     private final RestartBackoff backoff;
-    private final Predicate<Reservation> isConfined;
+    private final PeerTable peers;
     private final ReservationTable reservations;
     private final Set<Integer> absentMachines = new HashSet<>();
     private final SequencedSet<Long> queuedHoldIds = new LinkedHashSet<>();
@@ -44,8 +47,8 @@ final class StatusReporter {
             ExecutionTable executions,
             RelocationHolds relocations,
             RestartBackoff backoff,
-            Predicate<Reservation> isConfined) {
-        this.isConfined = isConfined;
+            PeerTable peers) {
+        this.peers = peers;
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -102,13 +105,25 @@ final class StatusReporter {
         siteLeases.tick(reservation -> describeForRenewal(reservation, taskCount));
     }
 
+    /**
+     * Returns whether the task's origin is of release 0.2.0, which would place it elsewhere without its blob. Such a task
+     * is never reported suspended: it restarts here, and the origin refuses the move at its deadline.
+     */
+    boolean isConfined(ReservationOrBuilder reservation) {
+        if (!reservation.getCheckpoint().hasBlob() || context.isLocal(reservation.getOrigin())) {
+            return false;
+        }
+        Peer origin = peers.getPeer(reservation.getOrigin());
+        return origin.getReceiptNanos() != Timing.NEVER && !origin.hasFormat(Checkpoints.BLOB_FORMAT_VERSION);
+    }
+
     private PlacementStatus.Builder describe(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
         String obstacle = findObstacle(reservation, progress != null);
         PlacementStatus.Builder status = PlacementStatuses.describe(
                         reservation, progress == null ? null : progress.status(), obstacle)
                 .setProgressUnknown(progress == null && obstacle.isEmpty() && executions.isInherited(reservation));
-        return isConfined.test(reservation) ? status.setCheckpointError(CONFINED_ERROR) : status;
+        return isConfined(reservation) ? status.setCheckpointError(CONFINED_ERROR) : status;
     }
 
     /** Returns why the task produces no results whatever its execution last reported, or an empty string. */

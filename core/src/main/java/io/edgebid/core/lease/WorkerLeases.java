@@ -1,39 +1,25 @@
 package io.edgebid.core.lease;
 
-import static java.util.Objects.requireNonNull;
-
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.leader.Output;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.Frame;
-import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
-import io.edgebid.core.proto.SiteLeaseDuration;
-import io.edgebid.core.proto.StopExecution;
-import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskSpec;
-import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerRecord;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of the worker leases: who is alive, the ordered commands that carry the grants, and when a lease is
- * certainly over.
+ * The leader's side of the worker leases: who is alive, what each can run, and when a lease is certainly over.
  */
 public final class WorkerLeases {
     /** New tasks avoid a worker that has missed two heartbeats, or left an instruction unanswered for as long as one. */
@@ -43,71 +29,33 @@ public final class WorkerLeases {
     /** How long a live worker may take to notice a new leader. */
     private static final long FIRST_REPORT_TIMEOUT = Timing.fromMillis(150);
 
-    /** A command's further starts are left out, as if they were lost. Sending them at once would flood the connection. */
-    private static final int MAX_START_BYTES = 2 << 20;
-
-    private static final class Session {
-        final int node;
-        final List<Integer> machines = new ArrayList<>();
-        final Set<LeaseId> siteLeases = new LinkedHashSet<>();
-        WorkerCommand.@Nullable Builder command;
-        int startBytes;
-        long incarnation;
-        boolean registered;
-        boolean disconnected;
-        boolean shuttingDown;
-        boolean released;
-        boolean runsProcesses;
-        int formatVersion;
-        /** Empty if the node can run any model. */
-        List<String> models = List.of();
-
-        int maxExecutionCount = Integer.MAX_VALUE;
-        int maxSlotsPerExecution = Integer.MAX_VALUE;
-
-        long reportSentNanos;
-        long reportReceiptNanos = Timing.NEVER;
-        long unansweredSinceNanos = Timing.NEVER;
-        long grantNanos;
-        boolean renewalDue;
-
-        Session(int node, long grantNanos) {
-            this.node = node;
-            this.grantNanos = grantNanos;
-        }
-
-        boolean supportsModel(TaskSpec spec) {
-            if (!runsProcesses && spec.getProcessRequired()) {
-                return reportReceiptNanos == Timing.NEVER;
-            }
-            return models.isEmpty() || models.contains(spec.getModel());
-        }
-    }
-
     private final LeaderContext context;
     private final SiteLeaseHolder siteLeases;
-    private final Map<Integer, Session> sessionsByNode = new LinkedHashMap<>();
-    private final List<Session> sessionsByMachine = new ArrayList<>();
-    private final List<Session> sessionsWithCommand = new ArrayList<>();
-    private final Map<Session, WorkerCommand.Builder> suspensions = new LinkedHashMap<>();
-    private List<Session> describedSessions = List.of();
+    private final Map<Integer, WorkerSession> sessionsByNode = new LinkedHashMap<>();
+    private final List<WorkerSession> sessionsByMachine = new ArrayList<>();
+    private final WorkerCommands commands;
+    private List<WorkerSession> describedSessions = List.of();
     private ModelSupport modelSupport = ModelSupport.getDefaultInstance();
-    private long sequenceNumber;
 
     public WorkerLeases(LeaderContext context, SiteLeaseHolder siteLeases) {
         this.context = context;
         this.siteLeases = siteLeases;
         for (Machine machine : context.getSite().machines()) {
-            Session session =
-                    sessionsByNode.computeIfAbsent(machine.node(), node -> new Session(node, context.getStartNanos()));
+            WorkerSession session = sessionsByNode.computeIfAbsent(
+                    machine.node(), node -> new WorkerSession(node, context.getStartNanos()));
             session.machines.add(sessionsByMachine.size());
             sessionsByMachine.add(session);
         }
+        this.commands = new WorkerCommands(context, siteLeases, sessionsByNode, sessionsByMachine);
+    }
+
+    public WorkerCommands getCommands() {
+        return commands;
     }
 
     /** Returns whether the report comes from the incarnation that holds the node's lease. */
     public boolean handleReport(int node, WorkerReport report) {
-        Session session = sessionsByNode.get(node);
+        WorkerSession session = sessionsByNode.get(node);
         if (session == null) {
             return false;
         }
@@ -116,21 +64,10 @@ public final class WorkerLeases {
         if (report.getIncarnation() != session.incarnation
                 || report.getSentNanos() >= session.reportSentNanos
                 || context.getAge(session.reportReceiptNanos) > Timing.WORKER_LEASE) {
-            session.incarnation = report.getIncarnation();
-            session.reportSentNanos = report.getSentNanos();
-            session.shuttingDown = report.getShuttingDown();
-            session.released = report.getLeaseReleased();
             if (!session.models.equals(report.getModelsList()) || session.runsProcesses != report.getRunsProcesses()) {
                 describedSessions = List.of();
             }
-            session.models = report.getModelsList();
-            session.runsProcesses = report.getRunsProcesses();
-            session.formatVersion = report.getFormatVersion();
-            session.maxExecutionCount = toLimit(report.getMaxExecutionCount());
-            session.maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
-            session.reportReceiptNanos = context.getNowNanos();
-            session.disconnected = false;
-            session.unansweredSinceNanos = Timing.NEVER;
+            session.recordReport(report, context.getNowNanos());
         }
         // A new incarnation waits for the lease of the previous one, whose process may only be paused.
         WorkerRecord record = context.getLedger().findWorker(node);
@@ -147,7 +84,7 @@ public final class WorkerLeases {
 
     /** Makes the node's machines unavailable until its next report. Its lease is not affected. */
     public void markDisconnected(int node) {
-        Session session = sessionsByNode.get(node);
+        WorkerSession session = sessionsByNode.get(node);
         if (session != null) {
             session.disconnected = true;
         }
@@ -159,16 +96,9 @@ public final class WorkerLeases {
                 .count();
     }
 
-    /** Tells a worker that has released its lease that it may exit, once the records written so far have committed. */
-    public void acknowledgeRelease(int node, WorkerReport report) {
-        context.sendToNode(
-                node,
-                toFrame(report.getIncarnation(), WorkerCommand.newBuilder().setReleaseAcknowledged(true)));
-    }
-
     /** Renews the leases asked for since the last tick, together. */
     public void tick() {
-        for (Session session : sessionsByNode.values()) {
+        for (WorkerSession session : sessionsByNode.values()) {
             if (session.renewalDue) {
                 renew(session);
             }
@@ -178,7 +108,7 @@ public final class WorkerLeases {
     /** Lists the machines whose lease is over or was released. */
     public List<Integer> listLapsedMachines() {
         List<Integer> lapsedMachines = new ArrayList<>();
-        for (Session session : sessionsByNode.values()) {
+        for (WorkerSession session : sessionsByNode.values()) {
             if (hasLapsed(session)) {
                 lapsedMachines.addAll(session.machines);
             }
@@ -188,7 +118,7 @@ public final class WorkerLeases {
 
     /** Frees the lapsed leases for the next incarnation. The caller has cleared their executions from the ledger. */
     public void removeLapsedWorkers() {
-        for (Session session : sessionsByNode.values()) {
+        for (WorkerSession session : sessionsByNode.values()) {
             if (hasLapsed(session)) {
                 context.write(LedgerRecord.newBuilder().setRemoveWorkerNode(session.node));
                 session.registered = false;
@@ -226,7 +156,7 @@ public final class WorkerLeases {
     }
 
     /** Like its models, this is assumed of a worker until it has reported. */
-    private boolean supportsBlobs(Session session) {
+    private boolean supportsBlobs(WorkerSession session) {
         return context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)
                 && (session.formatVersion >= Checkpoints.BLOB_FORMAT_VERSION
                         || session.reportReceiptNanos == Timing.NEVER);
@@ -251,7 +181,7 @@ public final class WorkerLeases {
                 && context.getLedger().getCapacity().getFreeOnMachine(machine).acceleratorSlots() >= 0) {
             return true;
         }
-        Session session = sessionsByMachine.get(machine);
+        WorkerSession session = sessionsByMachine.get(machine);
         List<Reservation> others = context.getLedger()
                 .getReservations()
                 .streamHosted(session.machines::contains)
@@ -269,7 +199,7 @@ public final class WorkerLeases {
     /** Returns false if the site has available machines and none of them has a command for the model. */
     public boolean supportsModel(TaskSpec spec) {
         boolean anyAvailable = false;
-        for (Session session : sessionsByNode.values()) {
+        for (WorkerSession session : sessionsByNode.values()) {
             if (isAvailable(session)) {
                 if (session.supportsModel(spec)) {
                     return true;
@@ -282,8 +212,8 @@ public final class WorkerLeases {
 
     /** Describes what the available machines can run, or returns null if there are none. */
     public @Nullable ModelSupport describeModels() {
-        List<Session> available = new ArrayList<>();
-        for (Session session : sessionsByNode.values()) {
+        List<WorkerSession> available = new ArrayList<>();
+        for (WorkerSession session : sessionsByNode.values()) {
             if (isAvailable(session)) {
                 available.add(session);
             }
@@ -307,7 +237,7 @@ public final class WorkerLeases {
 
     /** Returns whether any node of the site has told this leader that it runs tasks as processes. */
     public boolean runsProcesses() {
-        for (Session session : sessionsByNode.values()) {
+        for (WorkerSession session : sessionsByNode.values()) {
             if (session.runsProcesses) {
                 return true;
             }
@@ -341,99 +271,13 @@ public final class WorkerLeases {
 
     /** Returns whether the node's heartbeats reach this leader. */
     public boolean isReporting(int node) {
-        Session session = sessionsByNode.get(node);
+        WorkerSession session = sessionsByNode.get(node);
         return session != null
                 && context.getAge(session.reportReceiptNanos) < Timing.WORKER_HEARTBEAT_INTERVAL + FIRST_REPORT_TIMEOUT;
     }
 
-    /** The caller repeats this until the worker reports the execution. */
-    public void startExecution(Assignment assignment) {
-        Session session = sessionsByMachine.get(assignment.getMachine());
-        session.startBytes += FrameLimits.computeElementBytes(assignment);
-        if (session.startBytes > MAX_START_BYTES) {
-            return;
-        }
-        if (assignment.hasLease()) {
-            session.siteLeases.add(assignment.getLease());
-        }
-        expectReport(session);
-        getCommand(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
-    }
-
-    public void stopExecution(Reservation reservation, StopReason reason) {
-        Session session = sessionsByMachine.get(reservation.getMachine());
-        expectReport(session);
-        WorkerCommand.Builder command = reason == StopReason.STOP_REASON_SUSPENDED
-                ? suspensions.computeIfAbsent(session, _ -> WorkerCommand.newBuilder())
-                : getCommand(session);
-        command.addStops(StopExecution.newBuilder()
-                .setExecutionId(reservation.getExecutionId())
-                .setReason(reason));
-    }
-
-    public void forgetExecution(int node, long executionId) {
-        getCommand(requireNonNull(sessionsByNode.get(node))).addForgetExecutionIds(executionId);
-    }
-
-    /** Returns the commands that suspend tasks. A suspension depends on no record, so it need not wait for a commit. */
-    public List<Output.NodeFrame> takeSuspensions() {
-        List<Output.NodeFrame> frames = new ArrayList<>();
-        suspensions.forEach((session, command) -> frames.add(new Output.NodeFrame(
-                session.node, toFrame(session.incarnation, command).build())));
-        suspensions.clear();
-        return frames;
-    }
-
-    public boolean hasCommands() {
-        return !sessionsWithCommand.isEmpty();
-    }
-
-    /** Sends each worker one command with everything decided for it since the last call. */
-    public void flush() {
-        for (Session session : sessionsWithCommand) {
-            WorkerCommand.Builder command = requireNonNull(session.command);
-            if (session.registered) {
-                if (command.getWorkerLeaseNanos() > 0) {
-                    addGrant(session, command);
-                }
-                sequenceNumber++;
-                context.sendToNode(
-                        session.node, toFrame(session.incarnation, command.setSequenceNumber(sequenceNumber)));
-            }
-            session.command = null;
-            session.startBytes = 0;
-            session.siteLeases.clear();
-        }
-        sessionsWithCommand.clear();
-    }
-
-    private Frame.Builder toFrame(long incarnation, WorkerCommand.Builder command) {
-        return Frame.newBuilder()
-                .setWorkerCommand(command.setTerm(context.getLedger().getTerm()).setIncarnation(incarnation));
-    }
-
-    /** The worker counts from when it sent its report, and this leader from the later moment when that arrived. */
-    private void addGrant(Session session, WorkerCommand.Builder command) {
-        context.requireLeadership();
-        session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
-        command.setLeaseStartNanos(session.reportSentNanos)
-                .setBlobsAccepted(context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION));
-        for (LeaseId lease : session.siteLeases) {
-            long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
-            if (durationNanos > 0) {
-                command.addSiteLeases(
-                        SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(durationNanos));
-            }
-        }
-    }
-
-    /** A report has 0 for no limit, and -1 for a limit of 0. */
-    private static int toLimit(int reported) {
-        return reported == 0 ? Integer.MAX_VALUE : Math.max(0, reported);
-    }
-
     private int countSpareExecutions(int machine) {
-        Session session = sessionsByMachine.get(machine);
+        WorkerSession session = sessionsByMachine.get(machine);
         int spareCount = session.maxExecutionCount;
         for (int sibling : session.machines) {
             spareCount -= context.getLedger().getCapacity().getTaskCount(sibling);
@@ -441,21 +285,21 @@ public final class WorkerLeases {
         return spareCount;
     }
 
-    private boolean isPresent(Session session) {
+    private boolean isPresent(WorkerSession session) {
         return session.registered
                 && !session.disconnected
                 && !session.shuttingDown
                 && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT;
     }
 
-    private boolean isAvailable(Session session) {
+    private boolean isAvailable(WorkerSession session) {
         return isPresent(session)
                 && (session.unansweredSinceNanos == Timing.NEVER
                         || context.getAge(session.unansweredSinceNanos) < INSTRUCTION_TIMEOUT);
     }
 
     /** A leader that was paused first gives its workers time to report, so that their tasks restart where they are. */
-    private boolean hasLapsed(Session session) {
+    private boolean hasLapsed(WorkerSession session) {
         if (session.registered && session.released) {
             return true;
         }
@@ -464,7 +308,7 @@ public final class WorkerLeases {
                 && context.getLedger().findWorker(session.node) != null;
     }
 
-    private void register(Session session) {
+    private void register(WorkerSession session) {
         if (session.shuttingDown) {
             return;
         }
@@ -474,17 +318,17 @@ public final class WorkerLeases {
         session.grantNanos = session.reportReceiptNanos;
         session.unansweredSinceNanos = Timing.NEVER;
         // Instructions for the previous incarnation name executions that the ledger no longer has.
-        getCommand(session).clear();
+        commands.getCommand(session).clear();
         renew(session);
     }
 
-    private void renew(Session session) {
+    private void renew(WorkerSession session) {
         session.renewalDue = false;
         if (!session.registered) {
             return;
         }
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
-        getCommand(session).setWorkerLeaseNanos(Timing.WORKER_LEASE);
+        commands.getCommand(session).setWorkerLeaseNanos(Timing.WORKER_LEASE);
         for (int machine : session.machines) {
             for (Reservation reservation : context.getLedger().getReservations().listHostedOnMachine(machine)) {
                 if (reservation.getGenerationId() != 0) {
@@ -492,19 +336,5 @@ public final class WorkerLeases {
                 }
             }
         }
-    }
-
-    private void expectReport(Session session) {
-        if (session.unansweredSinceNanos == Timing.NEVER) {
-            session.unansweredSinceNanos = context.getNowNanos();
-        }
-    }
-
-    private WorkerCommand.Builder getCommand(Session session) {
-        if (session.command == null) {
-            session.command = WorkerCommand.newBuilder();
-            sessionsWithCommand.add(session);
-        }
-        return session.command;
     }
 }

@@ -7,6 +7,9 @@ import io.edgebid.core.proto.StopReason;
 public interface ExecutionListener {
     default void onExecutionStarted(Assignment assignment, long nowNanos) {}
 
+    /** The execution has its model and its state, and can produce results. Called at most once for each. */
+    default void onExecutionReady(Assignment assignment, long nowNanos) {}
+
     /** Every execution that has started and not stopped did work. */
     default void onStep(long nowNanos) {}
 

@@ -19,7 +19,7 @@ final class RunningExecution {
 
     final Assignment assignment;
     final TaskExecutor.Execution execution;
-    final Worker.@Nullable SiteLease siteLease;
+    final HeldLeases.@Nullable SiteLease siteLease;
     /** Set once the worker has asked the execution to end. */
     @Nullable
     StopReason stopReason;
@@ -32,13 +32,14 @@ final class RunningExecution {
     private long checkpointNanos;
     private long revision;
     private boolean ended;
+    private boolean hasBeenReady;
     /** The progress that {@link #revision} stands for. */
     private TaskExecutor.Progress revisedProgress;
 
     RunningExecution(
             Assignment assignment,
             TaskExecutor.Execution execution,
-            Worker.@Nullable SiteLease siteLease,
+            HeldLeases.@Nullable SiteLease siteLease,
             CheckpointWriter checkpoints,
             long nowNanos) {
         this.checkpoints = checkpoints;
@@ -69,9 +70,17 @@ final class RunningExecution {
         return runningTime.getElapsedMs() >= assignment.getSpec().getDurationMs();
     }
 
-    /** Returns whether the next status would have a new revision. */
+    /** Returns whether the next status would have a new revision, or be the first after it became ready. */
     boolean hasChanged() {
-        return isNewRevision(getProgress());
+        TaskExecutor.Progress progress = getProgress();
+        return isNewRevision(progress) || isFirstReadiness(progress);
+    }
+
+    /** Returns true once, when the execution is first ready. */
+    boolean takeFirstReadiness() {
+        boolean first = isFirstReadiness(execution.getProgress());
+        hasBeenReady |= first;
+        return first;
     }
 
     @Nullable
@@ -147,6 +156,10 @@ final class RunningExecution {
                 .setRevision(statusRevision)
                 .addAllSlots(progress.slots())
                 .setCheckpointError(progress.checkpointError());
+    }
+
+    private boolean isFirstReadiness(TaskExecutor.Progress progress) {
+        return !hasBeenReady && !isKilled() && progress.phase() == ExecutionPhase.EXECUTION_PHASE_READY;
     }
 
     private boolean isNewRevision(TaskExecutor.Progress progress) {

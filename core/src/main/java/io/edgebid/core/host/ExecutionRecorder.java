@@ -1,0 +1,144 @@
+package io.edgebid.core.host;
+
+import io.edgebid.core.health.Uptime;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.FailureHistory;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.SiteMessage;
+
+/** Turns what workers report about executions into changes of their reservations. */
+final class ExecutionRecorder {
+    private final LeaderContext context;
+    private final ExecutionTable executions;
+    private final RelocationHolds relocations;
+    private final RestartBackoff backoff;
+    private final HealthMonitor health;
+    private final StatusReporter reporter;
+
+    ExecutionRecorder(
+            LeaderContext context,
+            ExecutionTable executions,
+            RelocationHolds relocations,
+            RestartBackoff backoff,
+            HealthMonitor health,
+            StatusReporter reporter) {
+        this.context = context;
+        this.executions = executions;
+        this.relocations = relocations;
+        this.backoff = backoff;
+        this.health = health;
+        this.reporter = reporter;
+    }
+
+    void recordProgress(Reservation reservation, ExecutionStatus status) {
+        ExecutionProgress previous = executions.findProgress(reservation);
+        ExecutionProgress progress = previous == null ? ExecutionProgress.of(status) : previous.advance(status);
+        if (progress == null) {
+            return;
+        }
+        executions.putProgress(progress);
+        FailureHistory failures = health.recordProgress(reservation, progress);
+        boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint());
+        boolean failuresChanged = !failures.equals(reservation.getFailures());
+        boolean errorChanged =
+                hasCheckpointResult(status) && !status.getCheckpointError().equals(reservation.getCheckpointError());
+        Reservation stored = reservation;
+        if (stateChanged || failuresChanged || errorChanged) {
+            Reservation.Builder changed = reservation.toBuilder();
+            copyCheckpointError(status, changed);
+            if (stateChanged) {
+                changed.setCheckpoint(status.getCheckpoint());
+            }
+            if (failuresChanged) {
+                changed.setFailures(failures);
+            }
+            stored = context.writeReservation(changed);
+            context.endTransaction();
+        }
+        if (previous == null) {
+            reporter.reportStart(stored);
+        } else if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
+            reporter.reportStatus(stored);
+        }
+    }
+
+    /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
+    Reservation.Builder endExecution(Reservation reservation, ExecutionStatus lastStatus) {
+        Reservation.Builder ended = reservation.toBuilder().clearExecutionId();
+        ended.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), lastStatus.getCheckpoint()));
+
+        if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_FAILED) {
+            ended.setFailures(health.recordFailure(reservation, lastStatus));
+            backoff.startBackoff(ended);
+        } else if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
+            health.recordCompletion(reservation, lastStatus);
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
+            recordDeparture(reservation);
+        }
+        copyCheckpointError(lastStatus, ended);
+        boolean suspending = executions.isSuspending(reservation);
+        executions.removeExecution(reservation);
+        if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
+            if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
+                ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);
+            } else if (suspending && !reporter.isConfined(ended)) {
+                ended.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
+            }
+        }
+        relocations.consumeHold(reservation.getExecutionId(), ended);
+        return ended;
+    }
+
+    /** The worker was cut off until its lease was over. The status names no attempt, so it frees no capacity by itself. */
+    void reportLateCompletion(Assignment assignment) {
+        context.send(
+                assignment.getOrigin(),
+                SiteMessage.newBuilder()
+                        .setStatus(PlacementStatus.newBuilder()
+                                .setAttempt(Attempt.newBuilder()
+                                        .setTaskId(assignment.getSpec().getId()))
+                                .setEpoch(FencingToken.getEpoch(assignment.getFencingToken()))
+                                .setPhase(PlacementPhase.PLACEMENT_PHASE_COMPLETED)));
+    }
+
+    /** In the transaction of the stop, so that no leader finds the task gone and the drain done. */
+    private void recordDeparture(Reservation reservation) {
+        Departure.Builder departure = Departure.newBuilder()
+                .setHoldId(reservation.getHoldId())
+                .setOrigin(reservation.getOrigin())
+                .setTaskId(reservation.getSpec().getId())
+                .setMachine(reservation.getMachine())
+                .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
+        ExecutionProgress progress = executions.findProgress(reservation);
+        if (progress == null || !progress.hasBeenReady()) {
+            departure.setReadyTimeoutMs(Math.max(
+                    0,
+                    Uptime.STABLE_DURATION_MS
+                            - (progress == null ? 0 : progress.getUptime().durationMs())));
+        }
+        context.write(LedgerRecord.newBuilder().setPutDeparture(departure));
+    }
+
+    private static void copyCheckpointError(ExecutionStatus status, Reservation.Builder reservation) {
+        if (hasCheckpointResult(status)) {
+            reservation.setCheckpointError(status.getCheckpointError());
+        }
+    }
+
+    /** An execution that has reported no checkpoint says nothing about an earlier one's. */
+    private static boolean hasCheckpointResult(ExecutionStatus status) {
+        return !status.getCheckpointError().isEmpty() || Checkpoints.hasState(status.getCheckpoint());
+    }
+}

@@ -1,0 +1,149 @@
+package io.edgebid.core.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Output;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.FrameLimits;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.SiteLeaseDuration;
+import io.edgebid.core.proto.StopExecution;
+import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.WorkerCommand;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The ordered commands in which a leader sends its workers their instructions and their leases. */
+public final class WorkerCommands {
+    /** A command's further starts are left out, as if they were lost. Sending them at once would flood the connection. */
+    private static final int MAX_START_BYTES = 2 << 20;
+
+    private final LeaderContext context;
+    private final SiteLeaseHolder siteLeases;
+    private final Map<Integer, WorkerSession> sessionsByNode;
+    private final List<WorkerSession> sessionsByMachine;
+    private final List<WorkerSession> sessionsWithCommand = new ArrayList<>();
+    private final Map<WorkerSession, WorkerCommand.Builder> suspensions = new LinkedHashMap<>();
+    private long sequenceNumber;
+
+    WorkerCommands(
+            LeaderContext context,
+            SiteLeaseHolder siteLeases,
+            Map<Integer, WorkerSession> sessionsByNode,
+            List<WorkerSession> sessionsByMachine) {
+        this.context = context;
+        this.siteLeases = siteLeases;
+        this.sessionsByNode = sessionsByNode;
+        this.sessionsByMachine = sessionsByMachine;
+    }
+
+    /** The caller repeats this until the worker reports the execution. */
+    public void startExecution(Assignment assignment) {
+        WorkerSession session = sessionsByMachine.get(assignment.getMachine());
+        session.startBytes += FrameLimits.computeElementBytes(assignment);
+        if (session.startBytes > MAX_START_BYTES) {
+            return;
+        }
+        if (assignment.hasLease()) {
+            session.siteLeases.add(assignment.getLease());
+        }
+        expectReport(session);
+        getCommand(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
+    }
+
+    public void stopExecution(Reservation reservation, StopReason reason) {
+        WorkerSession session = sessionsByMachine.get(reservation.getMachine());
+        expectReport(session);
+        WorkerCommand.Builder command = reason == StopReason.STOP_REASON_SUSPENDED
+                ? suspensions.computeIfAbsent(session, _ -> WorkerCommand.newBuilder())
+                : getCommand(session);
+        command.addStops(StopExecution.newBuilder()
+                .setExecutionId(reservation.getExecutionId())
+                .setReason(reason));
+    }
+
+    public void forgetExecution(int node, long executionId) {
+        getCommand(requireNonNull(sessionsByNode.get(node))).addForgetExecutionIds(executionId);
+    }
+
+    /** Tells a worker that has released its lease that it may exit, once the records written so far have committed. */
+    public void acknowledgeRelease(int node, WorkerReport report) {
+        context.sendToNode(
+                node,
+                toFrame(report.getIncarnation(), WorkerCommand.newBuilder().setReleaseAcknowledged(true)));
+    }
+
+    /** Returns the commands that suspend tasks. A suspension depends on no record, so it need not wait for a commit. */
+    public List<Output.NodeFrame> takeSuspensions() {
+        List<Output.NodeFrame> frames = new ArrayList<>();
+        suspensions.forEach((session, command) -> frames.add(new Output.NodeFrame(
+                session.node, toFrame(session.incarnation, command).build())));
+        suspensions.clear();
+        return frames;
+    }
+
+    public boolean hasCommands() {
+        return !sessionsWithCommand.isEmpty();
+    }
+
+    /** Sends each worker one command with everything decided for it since the last call. */
+    public void flush() {
+        for (WorkerSession session : sessionsWithCommand) {
+            WorkerCommand.Builder command = requireNonNull(session.command);
+            if (session.registered) {
+                if (command.getWorkerLeaseNanos() > 0) {
+                    addGrant(session, command);
+                }
+                sequenceNumber++;
+                context.sendToNode(
+                        session.node, toFrame(session.incarnation, command.setSequenceNumber(sequenceNumber)));
+            }
+            session.command = null;
+            session.startBytes = 0;
+            session.siteLeases.clear();
+        }
+        sessionsWithCommand.clear();
+    }
+
+    private Frame.Builder toFrame(long incarnation, WorkerCommand.Builder command) {
+        return Frame.newBuilder()
+                .setWorkerCommand(command.setTerm(context.getLedger().getTerm()).setIncarnation(incarnation));
+    }
+
+    /** The worker counts from when it sent its report, and this leader from the later moment when that arrived. */
+    private void addGrant(WorkerSession session, WorkerCommand.Builder command) {
+        context.requireLeadership();
+        session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
+        command.setLeaseStartNanos(session.reportSentNanos)
+                .setBlobsAccepted(context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION));
+        for (LeaseId lease : session.siteLeases) {
+            long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
+            if (durationNanos > 0) {
+                command.addSiteLeases(
+                        SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(durationNanos));
+            }
+        }
+    }
+
+    private void expectReport(WorkerSession session) {
+        if (session.unansweredSinceNanos == Timing.NEVER) {
+            session.unansweredSinceNanos = context.getNowNanos();
+        }
+    }
+
+    WorkerCommand.Builder getCommand(WorkerSession session) {
+        if (session.command == null) {
+            session.command = WorkerCommand.newBuilder();
+            sessionsWithCommand.add(session);
+        }
+        return session.command;
+    }
+}

@@ -1,0 +1,72 @@
+package io.edgebid.core.lease;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.WorkerCommand;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader knows about the worker of one node, and the command that it is composing for it. */
+final class WorkerSession {
+    final int node;
+    final List<Integer> machines = new ArrayList<>();
+    final Set<LeaseId> siteLeases = new LinkedHashSet<>();
+    WorkerCommand.@Nullable Builder command;
+    int startBytes;
+    long incarnation;
+    boolean registered;
+    boolean disconnected;
+    boolean shuttingDown;
+    boolean released;
+    boolean runsProcesses;
+    int formatVersion;
+    /** Empty if the node can run any model. */
+    List<String> models = List.of();
+
+    int maxExecutionCount = Integer.MAX_VALUE;
+    int maxSlotsPerExecution = Integer.MAX_VALUE;
+
+    long reportSentNanos;
+    long reportReceiptNanos = Timing.NEVER;
+    long unansweredSinceNanos = Timing.NEVER;
+    long grantNanos;
+    boolean renewalDue;
+
+    WorkerSession(int node, long grantNanos) {
+        this.node = node;
+        this.grantNanos = grantNanos;
+    }
+
+    boolean supportsModel(TaskSpec spec) {
+        if (!runsProcesses && spec.getProcessRequired()) {
+            return reportReceiptNanos == Timing.NEVER;
+        }
+        return models.isEmpty() || models.contains(spec.getModel());
+    }
+
+    void recordReport(WorkerReport report, long nowNanos) {
+        incarnation = report.getIncarnation();
+        reportSentNanos = report.getSentNanos();
+        shuttingDown = report.getShuttingDown();
+        released = report.getLeaseReleased();
+
+        models = report.getModelsList();
+        runsProcesses = report.getRunsProcesses();
+        formatVersion = report.getFormatVersion();
+        maxExecutionCount = toLimit(report.getMaxExecutionCount());
+        maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
+        reportReceiptNanos = nowNanos;
+        disconnected = false;
+        unansweredSinceNanos = Timing.NEVER;
+    }
+
+    /** A report has 0 for no limit, and -1 for a limit of 0. */
+    private static int toLimit(int reported) {
+        return reported == 0 ? Integer.MAX_VALUE : Math.max(0, reported);
+    }
+}

@@ -1,0 +1,300 @@
+package io.edgebid.core.worker;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.worker.HeldLeases.SiteLease;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a worker's executions, stops each when a lease that covers it ends, and collects their statuses. */
+final class ExecutionRunner {
+    /** A killed process keeps its slots until it is gone. A start waits for that rather than fail for lack of them: 2 s, in steps, so that a pause does not count. */
+    private static final int KILL_TIMEOUT_STEP_COUNT = 20;
+
+    /** @param expiryNanos the end of its leases so far. After that the leader may have restarted the task elsewhere */
+    private record DeferredStart(Assignment assignment, long expiryNanos) {}
+
+    private final TaskExecutor executor;
+    private final HeldLeases leases;
+    private final BlobStore blobs;
+    private final ExecutionListener listener;
+    private final LongConsumer onChanged;
+    private final Map<Long, RunningExecution> running = new LinkedHashMap<>();
+    /** Kept until the leader has recorded them, so that a repeated start cannot run one again. */
+    private final Map<Long, ExecutionStatus> stopped = new LinkedHashMap<>();
+
+    /** The starts that wait for their state, by execution id. */
+    private final Map<Long, DeferredStart> deferredStarts = new HashMap<>();
+
+    private List<ExecutionStatus> changes = new ArrayList<>();
+    /** No running execution's lease expires before this time, since a renewal only extends a lease. */
+    private long earliestExpiryNanos = Long.MAX_VALUE;
+
+    private int remainingKillStepCount;
+    private long leaseExpiryCount;
+    private boolean shuttingDown;
+
+    /** {@code onChanged} gets the time whenever there may be changes that no call of the worker has caused. */
+    ExecutionRunner(
+            TaskExecutor executor,
+            HeldLeases leases,
+            BlobStore blobs,
+            ExecutionListener listener,
+            LongConsumer onChanged) {
+        this.executor = executor;
+        this.leases = leases;
+        this.blobs = blobs;
+        this.listener = listener;
+        this.onChanged = onChanged;
+    }
+
+    boolean isIdle() {
+        return running.isEmpty();
+    }
+
+    boolean hasDeferredStarts() {
+        return !deferredStarts.isEmpty();
+    }
+
+    boolean hasChanges() {
+        return !changes.isEmpty();
+    }
+
+    List<ExecutionStatus> takeChanges() {
+        List<ExecutionStatus> taken = changes;
+        changes = new ArrayList<>();
+        return taken;
+    }
+
+    /** Returns the statuses for a heartbeat, which replace the changes. */
+    List<ExecutionStatus> describeAll(long nowNanos) {
+        changes.clear();
+        List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
+        running.values().forEach(execution -> statuses.add(execution.describeForHeartbeat(nowNanos)));
+        return statuses;
+    }
+
+    void step(long nowNanos) {
+        remainingKillStepCount = Math.max(0, remainingKillStepCount - 1);
+        stopExpired(nowNanos);
+        if (!running.isEmpty()) {
+            running.values()
+                    .forEach(execution -> execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease)));
+            listener.onStep(nowNanos);
+            for (RunningExecution execution : List.copyOf(running.values())) {
+                if (execution.isComplete() && execution.stopReason == null) {
+                    stopExecution(execution.assignment.getExecutionId(), StopReason.STOP_REASON_COMPLETED, nowNanos);
+                } else if (execution.hasChanged()) {
+                    queueStatus(execution, nowNanos);
+                }
+            }
+        }
+    }
+
+    void startExecution(Assignment assignment, long nowNanos) {
+        startExecution(assignment, null, nowNanos);
+    }
+
+    void forgetExecution(long executionId, long nowNanos) {
+        RunningExecution execution = running.get(executionId);
+        if (execution != null && execution.stopReason == null) {
+            stopExecution(executionId, StopReason.STOP_REASON_CANCELLED, nowNanos);
+        }
+        stopped.remove(executionId);
+        deferredStarts.remove(executionId);
+    }
+
+    /** Stops every execution, and starts no more. */
+    void shutDown(long nowNanos) {
+        shuttingDown = true;
+        List.copyOf(running.keySet()).forEach(id -> stopExecution(id, StopReason.STOP_REASON_SHUTDOWN, nowNanos));
+    }
+
+    List<Assignment> listRunningAssignments() {
+        return running.values().stream()
+                .filter(execution -> !execution.isKilled())
+                .map(execution -> execution.assignment)
+                .toList();
+    }
+
+    List<BlobReference> listBlobs() {
+        return Stream.concat(
+                        running.values().stream().flatMap(execution -> Stream.ofNullable(execution.getBlob())),
+                        stopped.values().stream()
+                                .filter(status -> status.getCheckpoint().hasBlob())
+                                .map(status -> status.getCheckpoint().getBlob()))
+                .toList();
+    }
+
+    long getLeaseExpiryCount() {
+        return leaseExpiryCount;
+    }
+
+    /** {@code loadedState} is the content of the assignment's blob, if that has been loaded. */
+    private void startExecution(Assignment assignment, @Nullable ByteString loadedState, long nowNanos) {
+        long executionId = assignment.getExecutionId();
+        RunningExecution execution = running.get(executionId);
+        if (execution == null) {
+            SiteLease siteLease = leases.findSiteLease(assignment);
+            if (shuttingDown || stopped.containsKey(executionId) || !leases.isCovered(siteLease, nowNanos)) {
+                stopExecution(executionId, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
+                return;
+            }
+            if (remainingKillStepCount > 0
+                    && running.values().stream()
+                            .anyMatch(other ->
+                                    other.isKilled() && other.assignment.getMachine() == assignment.getMachine())) {
+                // The leader repeats the start.
+                return;
+            }
+            Assignment resolved = assignment;
+            if (loadedState != null) {
+                resolved = assignment.toBuilder()
+                        .setCheckpoint(assignment.getCheckpoint().toBuilder()
+                                .clearBlob()
+                                .setState(loadedState))
+                        .build();
+            } else if (assignment.getCheckpoint().hasBlob()) {
+                deferStart(assignment, leases.getExpiryNanos(siteLease));
+                return;
+            }
+            deferredStarts.remove(executionId);
+            TaskExecutor.Execution started = executor.start(
+                    resolved,
+                    nowNanos,
+                    leases.getExpiryNanos(siteLease),
+                    changeNanos -> handleChange(executionId, changeNanos));
+            CheckpointWriter checkpoints = new CheckpointWriter(
+                    blobs, leases::areBlobsAccepted, endNanos -> handleWrite(executionId, endNanos));
+            execution = new RunningExecution(assignment, started, siteLease, checkpoints, nowNanos);
+            running.put(executionId, execution);
+            trackExpiry(execution);
+            listener.onExecutionStarted(assignment, nowNanos);
+        }
+        queueStatus(execution, nowNanos);
+    }
+
+    /** The leader repeats a start until it has run, which also repeats a load that failed. */
+    private void deferStart(Assignment assignment, long expiryNanos) {
+        long executionId = assignment.getExecutionId();
+        BlobReference blob = assignment.getCheckpoint().getBlob();
+        if (deferredStarts.put(executionId, new DeferredStart(assignment, expiryNanos)) != null) {
+            return;
+        }
+        blobs.loadState(blob, (state, nowNanos) -> {
+            DeferredStart start = deferredStarts.remove(executionId);
+            if (start != null
+                    && state != null
+                    && nowNanos < start.expiryNanos()
+                    && start.assignment().getCheckpoint().getBlob().equals(blob)) {
+                stopExpired(nowNanos);
+                startExecution(start.assignment(), state, nowNanos);
+                onChanged.accept(nowNanos);
+            }
+        });
+    }
+
+    /** Asks the execution to stop if it runs, and in any case makes sure that it never starts. */
+    void stopExecution(long executionId, StopReason reason, long nowNanos) {
+        RunningExecution execution = running.get(executionId);
+        if (execution == null) {
+            changes.add(stopped.computeIfAbsent(
+                    executionId,
+                    _ -> ExecutionStatus.newBuilder()
+                            .setExecutionId(executionId)
+                            .setPhase(ExecutionPhase.EXECUTION_PHASE_STOPPED)
+                            .build()));
+            return;
+        }
+        execution.cancelled |= reason == StopReason.STOP_REASON_CANCELLED;
+        if (execution.stopReason == null) {
+            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
+            execution.stopReason = reason;
+            execution.execution.stop();
+        }
+        // Even during a slow stop, or the leader would take this worker for silent.
+        queueStatus(execution, nowNanos);
+    }
+
+    private void queueStatus(RunningExecution execution, long nowNanos) {
+        if (!removeIfEnded(execution, nowNanos)) {
+            if (execution.takeFirstReadiness()) {
+                listener.onExecutionReady(execution.assignment, nowNanos);
+            }
+            changes.add(execution.describeProgress(/* withState= */ false));
+        }
+    }
+
+    private void handleChange(long executionId, long nowNanos) {
+        stopExpired(nowNanos);
+        RunningExecution execution = running.get(executionId);
+        if (execution != null && !removeIfEnded(execution, nowNanos)) {
+            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
+            if (execution.hasChanged()) {
+                queueStatus(execution, nowNanos);
+            }
+        }
+        onChanged.accept(nowNanos);
+    }
+
+    private void handleWrite(long executionId, long nowNanos) {
+        stopExpired(nowNanos);
+        RunningExecution execution = running.get(executionId);
+        if (execution != null && !removeIfEnded(execution, nowNanos)) {
+            changes.add(execution.describeProgress(/* withState= */ true));
+        }
+        onChanged.accept(nowNanos);
+    }
+
+    private boolean removeIfEnded(RunningExecution execution, long nowNanos) {
+        ExecutionStatus status = execution.describeEnd(nowNanos);
+        if (status == null) {
+            return false;
+        }
+        running.remove(status.getExecutionId());
+        stopped.put(status.getExecutionId(), status);
+        changes.add(status);
+        if (!execution.isKilled()) {
+            StopReason reason = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED
+                    ? StopReason.STOP_REASON_COMPLETED
+                    : requireNonNullElse(execution.stopReason, StopReason.STOP_REASON_SHUTDOWN);
+            listener.onExecutionStopped(execution.assignment, reason, nowNanos);
+        }
+        return true;
+    }
+
+    void stopExpired(long nowNanos) {
+        if (!leases.isKillDue(earliestExpiryNanos, nowNanos)) {
+            return;
+        }
+        earliestExpiryNanos = Long.MAX_VALUE;
+        for (RunningExecution execution : List.copyOf(running.values())) {
+            if (leases.isCovered(execution.siteLease, nowNanos)) {
+                trackExpiry(execution);
+            } else if (!execution.isKilled()) {
+                execution.stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
+                execution.execution.kill();
+                leaseExpiryCount++;
+                remainingKillStepCount = KILL_TIMEOUT_STEP_COUNT;
+                listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
+                removeIfEnded(execution, nowNanos);
+            }
+        }
+    }
+
+    private void trackExpiry(RunningExecution execution) {
+        earliestExpiryNanos = Math.min(earliestExpiryNanos, leases.getExpiryNanos(execution.siteLease));
+    }
+}

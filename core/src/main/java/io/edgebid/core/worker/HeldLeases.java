@@ -1,0 +1,71 @@
+package io.edgebid.core.worker;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.SiteLeaseDuration;
+import io.edgebid.core.proto.WorkerCommand;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The worker lease and the site leases that a worker has been granted, on its own clock. */
+final class HeldLeases {
+    static final class SiteLease {
+        private long expiryNanos = Timing.NEVER;
+    }
+
+    private final long killMarginNanos;
+    private final Map<LeaseId, SiteLease> siteLeases = new HashMap<>();
+    private long leaseExpiryNanos = Timing.NEVER;
+    private boolean blobsAccepted;
+
+    /** {@code killMarginNanos} is that of {@link TaskExecutor#getKillMarginNanos}. */
+    HeldLeases(long killMarginNanos) {
+        this.killMarginNanos = killMarginNanos;
+    }
+
+    void applyGrant(WorkerCommand command) {
+        if (command.getWorkerLeaseNanos() > 0) {
+            blobsAccepted = command.getBlobsAccepted();
+            leaseExpiryNanos = Math.max(leaseExpiryNanos, command.getLeaseStartNanos() + command.getWorkerLeaseNanos());
+        }
+        for (SiteLeaseDuration grant : command.getSiteLeasesList()) {
+            SiteLease lease = getSiteLease(grant.getLease());
+            lease.expiryNanos = Math.max(lease.expiryNanos, command.getLeaseStartNanos() + grant.getDurationNanos());
+        }
+    }
+
+    /** Returns whether the latest grant came from a site that stores blobs. */
+    boolean areBlobsAccepted() {
+        return blobsAccepted;
+    }
+
+    /** Returns null for a task at its origin. */
+    @Nullable
+    SiteLease findSiteLease(Assignment assignment) {
+        return assignment.hasLease() ? getSiteLease(assignment.getLease()) : null;
+    }
+
+    /** Returns when the shorter of the worker lease and {@code siteLease} ends. */
+    long getExpiryNanos(@Nullable SiteLease siteLease) {
+        return siteLease == null ? leaseExpiryNanos : Math.min(leaseExpiryNanos, siteLease.expiryNanos);
+    }
+
+    /** Returns whether an execution whose leases end at {@code expiryNanos} must be killed. */
+    boolean isKillDue(long expiryNanos, long nowNanos) {
+        return nowNanos + killMarginNanos >= expiryNanos;
+    }
+
+    boolean isCovered(@Nullable SiteLease siteLease, long nowNanos) {
+        return !isKillDue(getExpiryNanos(siteLease), nowNanos);
+    }
+
+    void removeExpired(long nowNanos) {
+        siteLeases.values().removeIf(lease -> lease.expiryNanos <= nowNanos);
+    }
+
+    private SiteLease getSiteLease(LeaseId id) {
+        return siteLeases.computeIfAbsent(id, _ -> new SiteLease());
+    }
+}
