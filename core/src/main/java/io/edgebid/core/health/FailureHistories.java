@@ -36,11 +36,11 @@ public final class FailureHistories {
         long runMs = Math.min(sinceFailureMs, maxRunMs);
         // An execution that was stable says nothing about its machine. That covers most outages of a camera.
         boolean stable = runMs >= Uptime.STABLE_DURATION_MS;
-        FailureHistory.Builder next = history.getFailureCount() > 0 && sinceFailureMs < Uptime.STABLE_DURATION_MS
-                ? history.toBuilder()
-                : FailureHistory.newBuilder().setEvaluated(stable);
+        boolean recent = history.getFailureCount() > 0 && sinceFailureMs < Uptime.STABLE_DURATION_MS;
+        FailureHistory.Builder next =
+                recent ? history.toBuilder() : FailureHistory.newBuilder().setEvaluated(stable);
         // A task that was failing already says nothing about the move.
-        if (failedMove && history.getLocationsCount() == 0) {
+        if (failedMove && (!recent || history.getLocationsCount() == 0)) {
             next.setFailedMoveCount(Math.min(history.getFailedMoveCount() + 1, MAX_DOUBLING_COUNT));
         }
         addLocation(next, position);

@@ -93,6 +93,18 @@ class FailureHistoriesTest {
     }
 
     @Test
+    void moveThatFailsElsewhereDuringAPenaltyDoublesItToo() {
+        recordFailure(createPosition(0), 100, true);
+        history = runFor(90_000, createPosition(5));
+        assertThat(history.getLocationsList()).isNotEmpty();
+        history = FailureHistories.recordFailure(history, createPosition(1), 90_200, 100, true)
+                .build();
+
+        assertThat(runFor(239_000, createPosition(5)).getLocationsList()).isNotEmpty();
+        assertThat(runFor(240_000, createPosition(5)).getLocationsList()).isEmpty();
+    }
+
+    @Test
     void historyOfTheEarlierReleaseEndsAfterAMinute() {
         history = FailureHistory.newBuilder()
                 .setElapsedMs(1000)

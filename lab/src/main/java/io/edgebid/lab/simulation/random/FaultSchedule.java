@@ -17,6 +17,7 @@ import io.edgebid.lab.simulation.random.FaultKind.Scope;
 import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.storage.MemoryDisk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,9 +83,16 @@ final class FaultSchedule implements SimulationListener {
         return history.getLines();
     }
 
-    /** Returns the faults so far, in order of start. A graceful shutdown, a link change and a replay are none. */
+    /**
+     * Returns the faults so far, in order of start. A link change and a replay are none, and graceful shutdowns are one only
+     * while they cost a site its quorum: nothing can then store a task's last state on two disks.
+     */
     List<Fault> listFaults() {
-        return List.copyOf(faults);
+        Stream<Fault> outages = quorumOutages.stream()
+                .map(outage -> new Fault(null, List.of(outage.site()), outage.startUs() * 1000, outage.endUs() * 1000));
+        return Stream.concat(faults.stream(), outages)
+                .sorted(Comparator.comparingLong(Fault::startNanos))
+                .toList();
     }
 
     /** Always empty unless the scope is {@code SITE}, so that no late or unknown answer is excused. */
