@@ -16,6 +16,7 @@ import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Prepare;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskRecord;
@@ -77,7 +78,25 @@ public final class CheckpointGate {
                     () -> moves.handleStatus(site, status, /* stale= */ true));
         }
         if (!needed || !stopped) {
-            moves.handleStatus(site, Checkpoints.removeBlob(status), stale);
+            PlacementStatus.Builder passed = Checkpoints.removeBlob(status).toBuilder();
+            moves.handleStatus(site, (needed ? passed.clearCheckpointRequestId() : passed).build(), stale);
+        }
+    }
+
+    /** The capacity is committed at once, since the blob may take longer than the hold lasts. */
+    public void handlePrepare(String origin, Prepare prepare) {
+        if (context.isLocal(origin) || !lacksBlob(prepare.getCheckpoint())) {
+            host.handlePrepare(origin, prepare);
+            return;
+        }
+        host.handlePrepare(
+                origin, prepare.toBuilder().clearRevision().clearCheckpoint().build());
+        if (context.getLedger().getReservations().findByAttempt(origin, prepare.getAttempt()) != null) {
+            replicator.storeBlob(
+                    new RequestKey(origin, "prepare " + prepare.getAttempt().getId(), /* urgent= */ false),
+                    prepare.getCheckpoint().getBlob(),
+                    findSource(origin),
+                    () -> host.handlePrepare(origin, prepare));
         }
     }
 

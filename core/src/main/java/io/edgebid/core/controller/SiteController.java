@@ -271,7 +271,8 @@ public final class SiteController {
             case BID -> components.manager.handleBid(site, message.getBid());
             case DECLINE -> components.moves.handleDecline(site, message.getDecline());
             case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
-            case PREPARE -> components.host.handlePrepare(site, message.getPrepare());
+            case PREPARE -> components.checkpoints.handlePrepare(site, message.getPrepare());
+            case CHECKPOINT_REQUEST -> components.host.handleCheckpointRequest(site, message.getCheckpointRequest());
             case CONFIRM -> components.checkpoints.handleConfirm(site, message.getConfirm());
             case SUSPEND -> components.host.handleSuspend(site, message.getSuspend());
             case RELEASE -> {

@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.LedgerRecord;
@@ -46,6 +47,16 @@ public final class Host {
             supervisor.update(reservation.toBuilder()
                     .setState(ReservationState.RESERVATION_STATE_SUSPENDED)
                     .setGenerationId(prepare.getLease().getLease().getGenerationId()));
+        } else {
+            supervisor.reportStatus(reservation);
+        }
+    }
+
+    /** Replies with the stored checkpoint. */
+    public void handleCheckpointRequest(String origin, CheckpointRequest request) {
+        Reservation reservation = reservations.findByAttempt(origin, request.getAttempt());
+        if (reservation == null) {
+            context.sendGone(origin, request.getAttempt());
         } else {
             supervisor.reportStatus(reservation);
         }

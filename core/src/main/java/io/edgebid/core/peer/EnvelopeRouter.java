@@ -106,7 +106,7 @@ public final class EnvelopeRouter {
         boolean reportRequired = false;
         for (SiteMessage message : messages) {
             switch (message.getBodyCase()) {
-                case ANNOUNCEMENT, AWARD, PREPARE, CONFIRM, SUSPEND -> {
+                case ANNOUNCEMENT, AWARD, PREPARE, CHECKPOINT_REQUEST, CONFIRM, SUSPEND -> {
                     background = false;
                     peer.expectReply(context.getNowNanos());
                 }

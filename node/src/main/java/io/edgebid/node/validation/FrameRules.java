@@ -61,6 +61,8 @@ final class FrameRules {
             entry(".id", ID),
             entry("_id", ID),
             entry("_ids", ID),
+            entry("_revision", ID),
+            entry("Prepare.revision", ID),
             entry(".machine", MACHINE),
             entry(".machines", MACHINE),
             entry("priority", PRIORITY),

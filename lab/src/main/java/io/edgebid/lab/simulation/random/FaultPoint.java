@@ -24,6 +24,7 @@ enum FaultPoint {
     SUSPENDED_STATUS,
     PREPARE,
     PREPARED_STATUS,
+    CHECKPOINT_REQUEST,
     CONFIRM,
     OTHER_STATUS,
     RELEASE,
@@ -100,6 +101,7 @@ enum FaultPoint {
             case DECLINE, EVICTION_REFUSAL -> DECLINE;
             case AWARD -> AWARD;
             case PREPARE -> PREPARE;
+            case CHECKPOINT_REQUEST -> CHECKPOINT_REQUEST;
             case CONFIRM -> CONFIRM;
             case SUSPEND -> SUSPEND;
             case EVICTION -> EVICTION;

@@ -174,6 +174,7 @@ final class NetworkFaults implements SimulationListener {
                     DECLINE,
                     AWARD,
                     PREPARE,
+                    CHECKPOINT_REQUEST,
                     CONFIRM,
                     SUSPEND,
                     RELEASE,
