@@ -37,10 +37,11 @@ public final class Checkpoints {
 
     /** Statuses can arrive out of order, and most have no state. */
     public static boolean hasNewerState(Checkpoint reported, Checkpoint stored) {
-        return hasState(reported)
-                && reported.getElapsedMs() > stored.getElapsedMs()
-                && !(reported.getState().equals(stored.getState())
-                        && reported.getBlob().equals(stored.getBlob()));
+        return hasState(reported) && reported.getElapsedMs() > stored.getElapsedMs() && !hasSameState(reported, stored);
+    }
+
+    public static boolean hasSameState(Checkpoint first, Checkpoint second) {
+        return first.getState().equals(second.getState()) && first.getBlob().equals(second.getBlob());
     }
 
     /** Returns {@code reported}, with the stored state if it has none. */

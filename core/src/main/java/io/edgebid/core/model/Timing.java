@@ -11,7 +11,7 @@ public final class Timing {
     /** For an election and the new leader's first commit. */
     private static final long FAILOVER_BUDGET = fromMillis(470);
     /** For a round trip with a commit at each end, on a busy processor. */
-    private static final long HANDOVER_BUDGET = fromMillis(400);
+    public static final long HANDOVER_BUDGET = fromMillis(400);
 
     /** The node that received the request stops waiting for the leader: 1.87 s. */
     public static final long ANSWER_DEADLINE = REQUEST_TIMEOUT - GATEWAY_BUDGET;
