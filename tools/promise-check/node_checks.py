@@ -7,7 +7,9 @@ import math
 from city import RESOURCES
 from records import HOLD_LIMIT_US, STEP_PERIOD_US, compute_percentiles
 
-EXECUTION_KEYS = {"start": {"task", "site", "machine", "fencing_token"}, "step": set(), "stop": {"task", "reason"}}
+EXECUTION_KEYS = {"start": {"task", "site", "machine", "fencing_token"}, "step": set(), "stop": {"task", "reason"},
+                  "ready": {"task"},
+                  **dict.fromkeys(("model_loading", "model_loaded", "model_unloaded"), {"site", "machine", "model", "memory_mib"})}
 STOP_REASONS = {"suspended", "completed", "cancelled", "shutdown", "lease_expired"}
 LEDGER_KEYS = {"time_us", "log_index", "event", "id", "task", "machine", *RESOURCES}
 
@@ -85,7 +87,7 @@ def check_execution_files(findings, execution_files, was_paused):
                 findings.require(line["task"] in started and line["reason"] in STOP_REASONS,
                                  "format.execution", name, line)
                 started.discard(line["task"])
-            else:
+            elif line["event"] == "step":
                 if started and not was_paused(site, previous_us, line["time_us"]):
                     gap_us = line["time_us"] - previous_us
                     gaps_ms.append(gap_us / 1000)

@@ -69,7 +69,7 @@ def build_executions(execution_files):
             elif line["event"] == "step":
                 for execution in started.values():
                     execution.end_us = max(execution.end_us, time_us)
-            elif execution := started.pop(line["task"], None):
+            elif line["event"] == "stop" and (execution := started.pop(line["task"], None)):
                 execution.stop_us, execution.stop_reason = time_us, line["reason"]
                 if line["reason"] != "lease_expired" and time_us - execution.end_us <= STEP_PERIOD_US:
                     execution.end_us = time_us

@@ -47,6 +47,9 @@ public final class BenchCommand implements Callable<Integer> {
     Path clusterDirectory;
 
     @Mixin
+    TimingOptions timingOptions;
+
+    @Mixin
     ClusterOptions clusterOptions;
 
     @Mixin
@@ -63,6 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
         Scenario scenario = Scenario.read(scenarioDirectory);
         Benchmark benchmark = new Benchmark(
                 scenario,
+                timingOptions.toTiming(),
                 new OutputDirectory(output, overwrite.enabled),
                 outputOptions::printProgress,
                 /* connectsAhead= */ !clusterOptions.apiTls);
@@ -82,7 +86,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private void rejectNodeOptions() {
         for (var option : spec.commandLine().getParseResult().matchedOptions()) {
-            if (!Set.of("--output", "--overwrite", "--cluster", "--api-tls", "--json")
+            if (!Set.of("--output", "--overwrite", "--cluster", "--api-tls", "--idle-s", "--ready-timeout-s", "--json")
                     .contains(option.longestName())) {
                 throw new IllegalArgumentException(
                         option.longestName() + " cannot change the running nodes of --cluster");

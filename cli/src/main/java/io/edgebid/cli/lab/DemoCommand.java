@@ -11,6 +11,7 @@ import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.ClusterSpec;
 import io.edgebid.lab.demo.DemoActions;
 import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.generator.GeneratorSettings;
@@ -75,7 +76,10 @@ public final class DemoCommand implements Callable<Integer> {
                 siteCount, REQUEST_COUNT, BURST_MS);
 
         Benchmark benchmark = new Benchmark(
-                scenario, new OutputDirectory(directory, overwrite.enabled), outputOptions::printProgress);
+                scenario,
+                ReplayTiming.NO_WAITS,
+                new OutputDirectory(directory, overwrite.enabled),
+                outputOptions::printProgress);
         try (Cluster cluster = benchmark.startCluster(
                         launchOptions.createLauncher(outputOptions), ClusterSpec.of(scenario.city()));
                 ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {

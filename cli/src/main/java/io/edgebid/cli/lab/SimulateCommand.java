@@ -7,6 +7,7 @@ import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.lab.bench.OutputDirectory;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
@@ -80,6 +81,9 @@ public final class SimulateCommand implements Callable<Integer> {
     int processesPerSite;
 
     @Mixin
+    TimingOptions timingOptions;
+
+    @Mixin
     NegotiationOptions negotiationOptions;
 
     @Mixin
@@ -131,7 +135,8 @@ public final class SimulateCommand implements Callable<Integer> {
         Scenario scenario = overlayOptions.readScenario(scenarioDirectory, seed);
         SimulationSettings settings = new SimulationSettings(
                 seed, processesPerSite, negotiationOptions.toOverrides().applyTo(NegotiationPolicy.DEFAULT));
-        RunRecord record = runSimulation(trace -> SimulatedReplay.simulateScenario(scenario, settings, trace));
+        ReplayTiming timing = timingOptions.toTiming();
+        RunRecord record = runSimulation(trace -> SimulatedReplay.simulateScenario(scenario, timing, settings, trace));
         new RunDirectory(outputDirectory).writeRecord(record);
         return ReportPrinter.printReport(outputOptions, record, outputDirectory, overlayOptions::formatReport);
     }

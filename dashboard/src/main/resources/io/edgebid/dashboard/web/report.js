@@ -57,8 +57,8 @@ function showFigures() {
     ),
     createFigure("Moves", formatCount(moveCount), `on ${formatQuantity(run.flows.length, "route")} between sites`),
   );
-  // The indented lines repeat the violations.
-  getElement("summary").append(createHtml("pre", {}, run.summary.replaceAll(/\n {2}.*/g, "")));
+  // The lines indented by two spaces repeat the violations.
+  getElement("summary").append(createHtml("pre", {}, run.summary.replaceAll(/\n {2}\S.*/g, "")));
   drawCountBars(getElement("refusals"), run.activity.refusals_by_reason, "No refusals");
   const rounds = Object.entries(run.requests_by_round_count).map(([rounds, count]) => [
     formatQuantity(Number(rounds), "round"),

@@ -5,6 +5,7 @@ import io.edgebid.install.FileTrees;
 import io.edgebid.lab.cluster.ClusterLauncher;
 import io.edgebid.lab.cluster.ClusterSpec;
 import io.edgebid.lab.cluster.NodeJvm;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,7 +116,11 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
                         "-XX:AOTConfiguration=" + recordingName);
         Scenario scenario = TrainingScenario.create();
         ClusterSpec spec = ClusterSpec.of(scenario.city());
-        var _ = new Benchmark(scenario, new OutputDirectory(directory, /* overwrite= */ false), _ -> {})
+        var _ = new Benchmark(
+                        scenario,
+                        ReplayTiming.NO_WAITS,
+                        new OutputDirectory(directory, /* overwrite= */ false),
+                        _ -> {})
                 .runOnNewCluster(new ClusterLauncher(_ -> recordingJvm, _ -> {}), spec);
         return FileTrees.listTree(directory).stream()
                 .filter(file -> file.endsWith(recordingName))

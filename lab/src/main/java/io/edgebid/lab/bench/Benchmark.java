@@ -9,6 +9,7 @@ import io.edgebid.lab.cluster.ClusterSpec;
 import io.edgebid.lab.cluster.HostMemory;
 import io.edgebid.lab.cluster.ReadinessMonitor;
 import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.Scenario;
 import java.io.IOException;
 import java.util.List;
@@ -21,9 +22,14 @@ import java.util.function.Consumer;
  *
  * @param connectsAhead otherwise the timed requests find no open connection and no known leader
  */
-public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<String> progress, boolean connectsAhead) {
-    public Benchmark(Scenario scenario, OutputDirectory output, Consumer<String> progress) {
-        this(scenario, output, progress, /* connectsAhead= */ true);
+public record Benchmark(
+        Scenario scenario,
+        ReplayTiming timing,
+        OutputDirectory output,
+        Consumer<String> progress,
+        boolean connectsAhead) {
+    public Benchmark(Scenario scenario, ReplayTiming timing, OutputDirectory output, Consumer<String> progress) {
+        this(scenario, timing, output, progress, /* connectsAhead= */ true);
     }
 
     /** Starts the city on this host, replays the scenario and stops the city. A node that exits fails the run. */
@@ -49,7 +55,7 @@ public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<Stri
     public DriverRun replayScenario(Cluster cluster) {
         ClusterManifest manifest = ClusterManifest.read(cluster.getDirectory().root());
         DriverRun run = LoadDriver.replayScenario(
-                scenario, manifest, cluster, progress, connectsAhead, result -> result.write(output.path()));
+                scenario, timing, manifest, cluster, progress, connectsAhead, result -> result.write(output.path()));
         cluster.checkNodesAlive();
         return run;
     }
@@ -76,6 +82,7 @@ public record Benchmark(Scenario scenario, OutputDirectory output, Consumer<Stri
                     cluster.listHosts().stream().map(cluster::measureClock).toList();
             DriverRun run = LoadDriver.replayScenario(
                     scenario,
+                    timing,
                     manifest,
                     cluster,
                     progress,

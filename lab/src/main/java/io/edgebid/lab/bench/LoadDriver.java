@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.edgebid.api.ApiException;
 import io.edgebid.api.NodeHealth;
+import io.edgebid.api.TaskStatus;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
@@ -15,6 +16,7 @@ import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.replay.ReplayTarget;
 import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
 import io.edgebid.lab.replay.ReplayTarget.Roles;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.replay.ScenarioReplay;
 import io.edgebid.lab.replay.SiteReply;
 import io.edgebid.lab.report.Percentiles;
@@ -98,6 +100,7 @@ final class LoadDriver implements ReplayTarget {
      */
     static DriverRun replayScenario(
             Scenario scenario,
+            ReplayTiming timing,
             ClusterManifest manifest,
             FaultControl faultControl,
             Consumer<String> progress,
@@ -107,7 +110,7 @@ final class LoadDriver implements ReplayTarget {
         try (ClientTransport transport = ClientTransport.createWithoutWarmUp(threadCount)) {
             LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, connectsAhead, transport);
             try {
-                return driver.runReplay(run -> {
+                return driver.runReplay(timing, run -> {
                     // After an overload, the connections may hold every file descriptor.
                     transport.close();
                     runWriter.accept(run);
@@ -119,10 +122,12 @@ final class LoadDriver implements ReplayTarget {
         }
     }
 
-    private DriverRun runReplay(Consumer<DriverRun> runWriter) {
-        progress.accept("preloading " + scenario.preload().size() + " tasks");
+    private DriverRun runReplay(ReplayTiming timing, Consumer<DriverRun> runWriter) {
+        progress.accept("preloading " + scenario.preload().size() + " tasks"
+                + (timing.idleS() > 0 ? ", then idling for " + timing.idleS() + " s" : ""));
         int processesPerSite = manifest.countProcessesPerSite();
-        ScenarioReplay replay = new ScenarioReplay(scenario, scenario.city().toDirectory(processesPerSite), this);
+        ScenarioReplay replay =
+                new ScenarioReplay(scenario, timing, scenario.city().toDirectory(processesPerSite), this);
         scheduleAt(getTimeUs(), () -> replay.start(result::complete));
         DriverRun run = result.exceptionallyAsync(_ -> replay.listHistory(), replayExecutor)
                 .thenApplyAsync(history -> createRun(history, processesPerSite), replayExecutor)
@@ -189,6 +194,11 @@ final class LoadDriver implements ReplayTarget {
             return new SiteReply.Failure(cause.getProblem());
         }
         throw new CompletionException(failure);
+    }
+
+    @Override
+    public void listTasks(String site, Consumer<List<TaskStatus>> onTasks) {
+        deliverResult(requireNonNull(siteClients.get(site)).listTasks().exceptionally(_ -> List.of()), onTasks);
     }
 
     /** Asks each running node about itself, since a query of the leader would block while the site has none. */
@@ -262,7 +272,7 @@ final class LoadDriver implements ReplayTarget {
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");
             System.gc();
             initialGcTimeMs = readGcTimeMs();
-            progress.accept("replaying " + scenario.timedEvents().size() + " timed events, then waiting 10 s");
+            progress.accept("replaying " + scenario.timedEvents().size() + " timed events, then waiting at least 10 s");
             onPrepared.run();
         });
     }

@@ -5,6 +5,7 @@ import io.edgebid.api.json.Json;
 import io.edgebid.node.record.ExecutionLine;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One uninterrupted run of a task on one machine.
  *
+ * @param readyUs when it could first produce results, or {@link Interval#NEVER}
  * @param endUs the last time at which it is known to have worked
  * @param stopUs the time of its stop line, or {@link Interval#NEVER}
  */
@@ -23,6 +25,7 @@ public record Execution(
         int machine,
         long fencingToken,
         long startUs,
+        long readyUs,
         long endUs,
         long stopUs,
         @Nullable Reason stopReason) {
@@ -32,6 +35,7 @@ public record Execution(
     static void parseLog(List<ExecutionLine> lines, Consumer<Execution> consumer) {
         // A list, because a faulty worker may start a task twice.
         Map<String, List<ExecutionLine>> startsByTask = new LinkedHashMap<>();
+        Map<String, Long> readyUsByTask = new HashMap<>();
         long lastStepUs = Long.MIN_VALUE;
         for (ExecutionLine line : lines) {
             switch (line.event()) {
@@ -39,23 +43,31 @@ public record Execution(
                     startsByTask
                             .computeIfAbsent(line.task(), _ -> new ArrayList<>(1))
                             .add(line);
+                case READY -> readyUsByTask.putIfAbsent(line.task(), line.timeUs());
                 case STEP -> lastStepUs = line.timeUs();
                 case STOP -> {
                     for (ExecutionLine start : startsByTask.getOrDefault(line.task(), List.of())) {
-                        consumer.accept(of(start, lastStepUs, line.timeUs(), line.reason()));
+                        consumer.accept(of(start, readyUsByTask, lastStepUs, line.timeUs(), line.reason()));
                     }
                     startsByTask.remove(line.task());
+                    readyUsByTask.remove(line.task());
                 }
+                case MODEL_LOADING, MODEL_LOADED, MODEL_UNLOADED -> {}
             }
         }
         for (List<ExecutionLine> starts : startsByTask.values()) {
             for (ExecutionLine start : starts) {
-                consumer.accept(of(start, lastStepUs, Interval.NEVER, null));
+                consumer.accept(of(start, readyUsByTask, lastStepUs, Interval.NEVER, null));
             }
         }
     }
 
-    private static Execution of(ExecutionLine start, long lastStepUs, long stopUs, @Nullable Reason reason) {
+    private static Execution of(
+            ExecutionLine start,
+            Map<String, Long> readyUsByTask,
+            long lastStepUs,
+            long stopUs,
+            @Nullable Reason reason) {
         if (start.task() == null || start.site() == null || start.machine() == null || start.fencingToken() == null) {
             throw new InvalidInputException(
                     "executions: a start needs task, site, machine and fencing_token, got " + Json.toText(start));
@@ -68,9 +80,19 @@ public record Execution(
                 start.machine(),
                 start.fencingToken(),
                 start.timeUs(),
+                readyUsByTask.getOrDefault(start.task(), Interval.NEVER),
                 endsAtStop ? Math.max(stopUs, lastWorkUs) : lastWorkUs,
                 stopUs,
                 reason);
+    }
+
+    public boolean wasReady() {
+        return readyUs != Interval.NEVER;
+    }
+
+    /** Returns whether it was ready within one step of its start, as an execution is that had nothing to load. */
+    public boolean wasReadyAtStart() {
+        return wasReady() && readyUs - startUs <= MAX_STEP_INTERVAL_US;
     }
 
     String formatLocation() {

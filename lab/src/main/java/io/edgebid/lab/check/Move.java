@@ -19,14 +19,14 @@ public record Move(
             Execution source = task.executions().get(index - 1);
             Execution target = task.executions().get(index);
             if (!source.site().equals(target.site())) {
-
                 moves.add(new Move(source, target, findCause(task, source, target, clockErrorUs)));
             }
         }
         return moves;
     }
 
-    private static @Nullable Cause findCause(TaskTimeline task, Execution source, Execution target, long clockErrorUs) {
+    /** Returns why the task got the commitment under which {@code target} runs, or null if the record has none. */
+    public static @Nullable Cause findCause(TaskTimeline task, Execution source, Execution target, long clockErrorUs) {
         Reservation admission = null;
         LedgerLine previousEnd = null;
         for (Reservation reservation : task.reservations()) {

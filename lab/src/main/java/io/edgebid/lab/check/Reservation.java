@@ -74,6 +74,11 @@ public record Reservation(
         return endLine == null ? Interval.NEVER : endLine.timeUs();
     }
 
+    /** Returns whether it began before {@code earlier} ended, or in the same log entry. */
+    boolean continues(Reservation earlier) {
+        return getStartUs() - MAX_ENTRY_DURATION_US <= earlier.getEndUs();
+    }
+
     boolean isCommittedDuring(Interval interval) {
         return !isHold() && getStartUs() <= interval.startUs() && getEndUs() >= interval.endUs();
     }

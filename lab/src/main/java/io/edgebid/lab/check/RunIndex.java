@@ -27,6 +27,7 @@ public final class RunIndex {
     private final long endUs;
     private final Map<String, TaskTimeline> tasksById = new LinkedHashMap<>();
     private final Map<String, List<Reservation>> reservationsBySite = new HashMap<>();
+    private final Map<ModelResidency.Location, List<ModelResidency>> residenciesByMachine;
     private final FaultTimeline faults;
     private final RoundTrips roundTrips;
     private final DrainTimeline drains;
@@ -50,6 +51,7 @@ public final class RunIndex {
             Execution.parseLog(
                     log, execution -> getTask(execution.task()).executions().add(execution));
         }
+        residenciesByMachine = ModelResidency.parseLogs(record.executionLogs());
         record.city().sites().forEach(site -> reservationsBySite.put(site.id(), List.of()));
         record.ledgers().forEach(this::indexLedger);
         for (TaskTimeline task : tasksById.values()) {
@@ -145,6 +147,14 @@ public final class RunIndex {
     /** Returns the reservations of {@code site} in log order. */
     List<Reservation> getReservations(String site) {
         return reservationsBySite.getOrDefault(site, List.of());
+    }
+
+    /** Returns whether the machine of {@code execution} had {@code model} loaded at {@code timeUs}. */
+    public boolean isModelLoaded(Execution execution, String model, long timeUs) {
+        return residenciesByMachine
+                .getOrDefault(new ModelResidency.Location(execution.site(), execution.machine()), List.of())
+                .stream()
+                .anyMatch(residency -> residency.model().equals(model) && residency.isLoadedAt(timeUs));
     }
 
     public boolean isRunningAtEnd(Execution execution) {

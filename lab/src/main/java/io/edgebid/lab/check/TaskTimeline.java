@@ -1,11 +1,14 @@
 package io.edgebid.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,53 @@ public record TaskTimeline(
                 .filter(execution -> execution.site().equals(request.answer().host())
                         && execution.startUs() + clockErrorUs >= request.scheduledUs())
                 .findFirst();
+    }
+
+    /** Returns when the task was next ready in {@code first} or a later execution, or {@link Interval#NEVER}. */
+    public long findReadyUs(Execution first) {
+        return executions.stream()
+                .filter(execution -> execution.startUs() >= first.startUs())
+                .mapToLong(Execution::readyUs)
+                .reduce(Interval.NEVER, Math::min);
+    }
+
+    /** Returns the execution that a placed {@code request} led to: at its host, unless a failure changed the site. */
+    public Optional<Execution> findTarget(HistoryLine request, long clockErrorUs) {
+        Optional<String> sourceSite = findSource(request).map(Execution::site);
+        return findExecutionAtHost(request, clockErrorUs)
+                .or(() -> executions.stream()
+                        .filter(execution -> execution.startUs() + clockErrorUs >= request.scheduledUs()
+                                && !sourceSite.equals(Optional.of(execution.site())))
+                        .findFirst());
+    }
+
+    /** Returns the execution that a placed {@code request} moves the task away from. */
+    Optional<Execution> findSource(HistoryLine request) {
+        return executions.reversed().stream()
+                .filter(execution -> !(request.event() instanceof Submit)
+                        && execution.startUs() < requireNonNull(request.answer().answeredUs())
+                        && !execution.site().equals(request.answer().host()))
+                .findFirst();
+    }
+
+    /**
+     * Returns when the source of a placed move had freed the task's capacity: {@link Interval#NEVER} if it never did, and
+     * empty if it had none.
+     */
+    public OptionalLong findSourceReleaseUs(HistoryLine request) {
+        Execution source = findSource(request).orElse(null);
+        Reservation last = null;
+        for (Reservation reservation : reservations) {
+            if (source != null
+                    && reservation.site().equals(source.site())
+                    && !reservation.isHold()
+                    && !reservation.isForwarding()
+                    && reservation.getEndUs() > Math.max(request.scheduledUs(), source.startUs())
+                    && (last == null ? reservation.getStartUs() <= source.endUs() : reservation.continues(last))) {
+                last = last == null || reservation.getEndUs() > last.getEndUs() ? reservation : last;
+            }
+        }
+        return last == null ? OptionalLong.empty() : OptionalLong.of(last.getEndUs());
     }
 
     /** Returns the last execution that started before {@code timeUs}. */

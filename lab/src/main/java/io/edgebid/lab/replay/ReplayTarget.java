@@ -1,5 +1,6 @@
 package io.edgebid.lab.replay;
 
+import io.edgebid.api.TaskStatus;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.node.emulation.LinkFaults;
@@ -22,6 +23,9 @@ public interface ReplayTarget {
     /** Sends {@code request} as a client would, with failover between the site's nodes. {@code onReply} also gets the time at which the client had the reply. */
     void sendRequest(Request request, String idempotencyKey, ObjLongConsumer<SiteReply> onReply);
 
+    /** Lists the tasks whose origin is {@code site}, or none if the site does not answer. */
+    void listTasks(String site, Consumer<List<TaskStatus>> onTasks);
+
     void findRoles(String site, Consumer<Roles> onRoles);
 
     /** Copies the disks of running {@code nodes} for {@link ProcessFault#RESTART_STALE}. */
@@ -32,7 +36,7 @@ public interface ReplayTarget {
         return Integer.MAX_VALUE;
     }
 
-    /** Called once, after {@link #saveDisks} and before the scenario's clock starts. */
+    /** Called once, after {@link #saveDisks} and the idle time, before the scenario's clock starts. */
     default void prepareTimedEvents(Runnable onPrepared) {
         onPrepared.run();
     }

@@ -23,6 +23,7 @@ public final class ScenarioReplay {
     private static final long START_DELAY_US = 100_000;
 
     private final Scenario scenario;
+    private final ReplayTiming timing;
     private final ReplayTarget target;
     private final FaultInjector faultInjector;
     private final List<HistoryLine> preloadLines = new ArrayList<>();
@@ -35,16 +36,17 @@ public final class ScenarioReplay {
     private long startUs;
 
     /** {@code directory} assigns the scenario's machines to the target's processes. */
-    public ScenarioReplay(Scenario scenario, Directory directory, ReplayTarget target) {
+    public ScenarioReplay(Scenario scenario, ReplayTiming timing, Directory directory, ReplayTarget target) {
         this.scenario = scenario;
+        this.timing = timing;
         this.target = target;
         this.faultInjector = new FaultInjector(target, directory);
         this.keyPrefix = Long.toHexString(target.getTimeUs()) + "-";
     }
 
     /**
-     * Calls {@code onFinished} with the history, {@link Scenario#SETTLING_TIME_US} after the last event. If a site keeps
-     * rejecting its preload, a callback given to the target throws {@link IllegalStateException}.
+     * Calls {@code onFinished} with the history, {@link Scenario#SETTLING_TIME_US} after the last event, or later
+     * when the tasks are ready. If a site keeps rejecting its preload, a callback given to the target throws {@link IllegalStateException}.
      */
     public void start(Consumer<List<HistoryLine>> onFinished) {
         Runnable startTimedEvents = () -> {
@@ -55,9 +57,26 @@ public final class ScenarioReplay {
             preloadLines.addAll(lines);
             target.saveDisks(
                     faultInjector.listStaleCandidates(scenario.timedEvents()),
-                    () -> target.prepareTimedEvents(startTimedEvents));
+                    () -> waitUntilIdleEnds(() -> target.prepareTimedEvents(startTimedEvents)));
         };
         new Preloader(target, scenario, this::createKey, onPreloaded).start();
+    }
+
+    private void waitUntilIdleEnds(Runnable onEnded) {
+        if (timing.getIdleUs() == 0) {
+            onEnded.run();
+        } else {
+            target.scheduleAt(target.getTimeUs() + timing.getIdleUs(), onEnded);
+        }
+    }
+
+    private void waitUntilReady(Runnable onReady) {
+        new ReadinessWait(target, timing.getReadyTimeoutUs(), onReady)
+                .start(listHistory().stream()
+                        .flatMap(line ->
+                                line.event() instanceof Request request ? Stream.of(request.site()) : Stream.empty())
+                        .distinct()
+                        .toList());
     }
 
     private void dispatchDueEvents(Consumer<List<HistoryLine>> onFinished) {
@@ -75,7 +94,8 @@ public final class ScenarioReplay {
                 case Fault fault -> dispatchFault(fault, scheduledUs);
             }
         }
-        target.scheduleAt(scheduledUs + Scenario.SETTLING_TIME_US, () -> onFinished.accept(listHistory()));
+        target.scheduleAt(
+                scheduledUs + Scenario.SETTLING_TIME_US, () -> waitUntilReady(() -> onFinished.accept(listHistory())));
     }
 
     /** Returns the lines so far, in the scenario's order. */

@@ -4,10 +4,15 @@ import java.util.Locale;
 import java.util.stream.DoubleStream;
 
 /** Nearest-rank percentiles; all 0 if there are no samples. */
-public record Percentiles(int count, double p50, double p99, double max) {
+public record Percentiles(int count, double p50, double p95, double p99, double max) {
     public static Percentiles of(DoubleStream samples) {
         double[] sorted = samples.sorted().toArray();
-        return new Percentiles(sorted.length, selectRank(sorted, 50), selectRank(sorted, 99), selectRank(sorted, 100));
+        return new Percentiles(
+                sorted.length,
+                selectRank(sorted, 50),
+                selectRank(sorted, 95),
+                selectRank(sorted, 99),
+                selectRank(sorted, 100));
     }
 
     private static double selectRank(double[] sorted, long percent) {

@@ -24,6 +24,11 @@ public record Report(
         Percentiles waitMs,
         Percentiles waitOverTwoRoundTripsMs,
         Percentiles interruptionMs,
+        Breakdown serviceGapMs,
+        Breakdown sourceReleaseMs,
+        Breakdown timeToReadyMs,
+        int forcedCutoverCount,
+        double warmShare,
         Percentiles cityRttMs,
         double messagesPerRequest,
         double backgroundMessagesPerSitePerSecond,
@@ -41,6 +46,7 @@ public record Report(
         long clockErrorUs,
         List<Violation> violations) {
     private static final int MAX_LISTED_VIOLATIONS = 10;
+    private static final int LABEL_WIDTH = 15;
 
     /** Returns the main figures for a terminal, with no final line terminator. */
     public String formatSummary() {
@@ -64,6 +70,17 @@ public record Report(
         rows.put("Wait", waitMs.formatMilliseconds());
         rows.put("Wait - 2 RTT", waitOverTwoRoundTripsMs.formatMilliseconds());
         rows.put("Interruption", interruptionMs.formatMilliseconds());
+        String lineSeparator = System.lineSeparator() + " ".repeat(LABEL_WIDTH + 3);
+        rows.put("Service gap", String.join(lineSeparator, serviceGapMs.formatLines()));
+        rows.put("Source release", sourceReleaseMs.total().formatMilliseconds());
+        rows.put("Time to ready", String.join(lineSeparator, timeToReadyMs.formatLines()));
+        rows.put(
+                "Preparation",
+                String.format(
+                        Locale.ROOT,
+                        "%.1f%% of placements warm, %d forced cutovers",
+                        100 * warmShare,
+                        forcedCutoverCount));
         rows.put(
                 "Cost",
                 String.format(
@@ -111,7 +128,8 @@ public record Report(
                                         .map(violation ->
                                                 violation.rule().name().toLowerCase(Locale.ROOT))));
         return Stream.concat(
-                        rows.entrySet().stream().map(row -> "%-15s %s".formatted(row.getKey(), row.getValue())),
+                        rows.entrySet().stream()
+                                .map(row -> ("%-" + LABEL_WIDTH + "s %s").formatted(row.getKey(), row.getValue())),
                         violations.stream().limit(MAX_LISTED_VIOLATIONS).map(violation -> "  " + violation))
                 .collect(Collectors.joining(System.lineSeparator()));
     }

@@ -75,6 +75,7 @@ public final class Reporter {
                 sumMessagesBySite(MessageCountLine::negotiationCount).sum();
         PlacementQuality quality = PlacementQuality.measureQuality(run, requests);
         List<Downtime> downtimes = Downtime.listDowntimes(run);
+        ServiceTimes serviceTimes = new ServiceTimes(run, requests);
         return new Report(
                 requests.size(),
                 placedCount,
@@ -90,6 +91,11 @@ public final class Reporter {
                 Percentiles.of(requests.stream()
                         .flatMap(request -> findInterruptionMs(request.line()).stream())
                         .mapToDouble(Double::doubleValue)),
+                serviceTimes.getServiceGapMs(),
+                serviceTimes.getSourceReleaseMs(),
+                serviceTimes.getTimeToReadyMs(),
+                serviceTimes.getForcedCutoverCount(),
+                serviceTimes.getWarmShare(),
                 measureCityRoundTrips(),
                 divideOrZero(messageCount, requests.size()),
                 divideOrZero(

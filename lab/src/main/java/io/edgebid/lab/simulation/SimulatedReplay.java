@@ -1,14 +1,17 @@
 package io.edgebid.lab.simulation;
 
+import io.edgebid.api.TaskStatus;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.ListTasks;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.replay.ReplayTarget;
 import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
 import io.edgebid.lab.replay.ReplayTarget.Roles;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.replay.ScenarioReplay;
 import io.edgebid.lab.replay.SiteReply;
 import io.edgebid.lab.scenario.Scenario;
@@ -17,6 +20,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.node.emulation.LinkFaults;
 import io.edgebid.node.http.ApiConversions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -37,18 +41,18 @@ public final class SimulatedReplay implements ReplayTarget {
 
     /** Boots the scenario's city and replays the workload. {@code trace} receives a {@link MessageTrace}. */
     public static RunRecord simulateScenario(
-            Scenario scenario, SimulationSettings settings, @Nullable Consumer<String> trace) {
+            Scenario scenario, ReplayTiming timing, SimulationSettings settings, @Nullable Consumer<String> trace) {
         SimulatedCity city = new SimulatedCity(scenario.city(), settings);
         if (trace != null) {
             city.addListener(new MessageTrace(city.getEvents(), trace));
         }
         city.runUntilReady();
-        return city.createRecord(new SimulatedReplay(city, city, () -> {}).replayScenario(scenario));
+        return city.createRecord(new SimulatedReplay(city, city, () -> {}).replayScenario(scenario, timing));
     }
 
     /** Advances time to the end of the run and returns its history. */
-    public List<HistoryLine> replayScenario(Scenario scenario) {
-        return city.getEvents().runUntilResult(new ScenarioReplay(scenario, city.getDirectory(), this)::start);
+    public List<HistoryLine> replayScenario(Scenario scenario, ReplayTiming timing) {
+        return city.getEvents().runUntilResult(new ScenarioReplay(scenario, timing, city.getDirectory(), this)::start);
     }
 
     @Override
@@ -78,6 +82,24 @@ public final class SimulatedReplay implements ReplayTarget {
         }
         requestSender.sendRequest(
                 request.site(), builder.build(), reply -> onReply.accept(convertReply(reply), getTimeUs()));
+    }
+
+    @Override
+    public void listTasks(String site, Consumer<List<TaskStatus>> onTasks) {
+        listTasksAfter(site, new ArrayList<>(), onTasks);
+    }
+
+    private void listTasksAfter(String site, List<TaskStatus> tasks, Consumer<List<TaskStatus>> onTasks) {
+        ListTasks.Builder query = ListTasks.newBuilder()
+                .setAfterId(tasks.isEmpty() ? "" : tasks.getLast().id());
+        city.sendRequest(site, ClientRequest.newBuilder().setListTasks(query).build(), reply -> {
+            reply.getTasks().getTasksList().forEach(task -> tasks.add(ApiConversions.toTaskStatus(task)));
+            if (reply.getTasks().getTruncated()) {
+                listTasksAfter(site, tasks, onTasks);
+            } else {
+                onTasks.accept(tasks);
+            }
+        });
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent;
@@ -32,7 +33,13 @@ class LoadDriverTest {
                     "secret", List.of(new ClusterManifest.Node("a", List.of(0), url, null, null, null)), null);
             try (RemoteCluster cluster = new RemoteCluster(manifest)) {
                 assertThatThrownBy(() -> LoadDriver.replayScenario(
-                                scenario, manifest, cluster, _ -> {}, true, run -> run.write(output)))
+                                scenario,
+                                ReplayTiming.NO_WAITS,
+                                manifest,
+                                cluster,
+                                _ -> {},
+                                true,
+                                run -> run.write(output)))
                         .hasMessageContaining(url.toString());
             }
         }

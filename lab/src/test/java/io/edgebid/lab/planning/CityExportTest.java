@@ -16,6 +16,7 @@ import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.report.Report;
 import io.edgebid.lab.report.Reporter;
 import io.edgebid.lab.scenario.City.CityLink;
@@ -88,6 +89,7 @@ class CityExportTest {
     void burstReportsWhatWouldBeRefusedAndWhy() {
         RunRecord record = SimulatedReplay.simulateScenario(
                 new Burst(5, 5000, "b-district").addTo(scenario, 1),
+                ReplayTiming.NO_WAITS,
                 new SimulationSettings(1, 3, NegotiationPolicy.DEFAULT),
                 null);
         Report report = Reporter.createReport(record);

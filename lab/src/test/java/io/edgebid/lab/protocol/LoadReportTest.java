@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.report.Report;
 import io.edgebid.lab.report.Reporter;
 import io.edgebid.lab.scenario.generator.GeneratorSettings;
@@ -27,6 +28,7 @@ class LoadReportTest {
 
         Report report = Reporter.createReport(SimulatedReplay.simulateScenario(
                 ScenarioGenerator.generateScenario(settings, 1),
+                ReplayTiming.NO_WAITS,
                 new SimulationSettings(1, 3, NegotiationPolicy.DEFAULT),
                 null));
 

@@ -5,9 +5,11 @@ import static io.edgebid.lab.scenario.MachineSelector.Role.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.TextFormat;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.ShedAnswer;
 import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskStatus;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.TaskState;
@@ -31,6 +33,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.emulation.LinkFaults;
 import io.edgebid.node.http.ApiConversions;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -47,6 +50,7 @@ class ScenarioReplayTest {
             null, List.of(City.CitySite.of("a", null, 100, List.of(new City.MachineGroup(6, 1, 100)))), List.of());
 
     private final FakeTarget target = new FakeTarget();
+    private ReplayTiming timing = new ReplayTiming(0, 60);
 
     @Test
     void pinsThePreloadAndEndsTenSecondsAfterTheLastEvent() {
@@ -58,6 +62,35 @@ class ScenarioReplayTest {
         assertThat(target.keys).hasSize(3).doesNotHaveDuplicates();
         assertThat(history).allMatch(line -> line.answer().isPlaced());
         assertThat(target.timeUs).isEqualTo(history.getLast().scheduledUs() + 10_000_000);
+    }
+
+    @Test
+    void idlesBetweenThePreloadAndTheTimedEvents() {
+        timing = new ReplayTiming(120, 0);
+
+        List<HistoryLine> history = replayEvents(createPreload("x"), new Offload(0.0, "x", "a"));
+
+        assertThat(history.getLast().scheduledUs() - history.getFirst().answer().answeredUs())
+                .isBetween(120_000_000L, 121_000_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        3    | 13 | state: TASK_STATE_RUNNING site: "a"
+        3    | 13 | state: TASK_STATE_RUNNING site: "a" ready: true delayed_move: MOVE_CAUSE_OFFLOAD preparing: true
+        1000 | 70 | state: TASK_STATE_RUNNING site: "a"
+        3    | 10 | state: TASK_STATE_RUNNING site: "a" ready: true
+        3    | 10 | state: TASK_STATE_RUNNING site: "a" unreachable_since_unix_millis: 1
+        3    | 10 | state: TASK_STATE_PENDING
+        3    | 10 | state: TASK_STATE_COMPLETED site: "a"
+        """)
+    void lastsWhileATaskLoadsOrPrepares(int listingCount, long expectedEndS, String view) throws IOException {
+        target.listedTasks.addAll(
+                Collections.nCopies(listingCount, ApiConversions.toTaskStatus(TextFormat.parse(view, TaskView.class))));
+
+        List<HistoryLine> history = replayEvents(createPreload("x"), new Offload(0.0, "x", "a"));
+
+        assertThat(target.timeUs).isEqualTo(history.getLast().scheduledUs() + expectedEndS * 1_000_000);
     }
 
     @Test
@@ -169,7 +202,8 @@ class ScenarioReplayTest {
 
     private List<HistoryLine> replayEvents(WorkloadEvent... events) {
         List<HistoryLine> history = new ArrayList<>();
-        new ScenarioReplay(Scenario.of(CITY, List.of(events)), CITY.toDirectory(4), target).start(history::addAll);
+        new ScenarioReplay(Scenario.of(CITY, List.of(events)), timing, CITY.toDirectory(4), target)
+                .start(history::addAll);
         while (!target.tasksByTime.isEmpty()) {
             var due = target.tasksByTime.pollFirstEntry();
             target.timeUs = due.getKey();
@@ -196,6 +230,7 @@ class ScenarioReplayTest {
 
         final TreeMap<Long, List<Runnable>> tasksByTime = new TreeMap<>();
         final List<SiteReply> replies = new ArrayList<>();
+        final List<TaskStatus> listedTasks = new ArrayList<>();
         final List<Integer> leaders = new ArrayList<>();
         final List<Request> requests = new ArrayList<>();
         final List<String> keys = new ArrayList<>();
@@ -220,6 +255,11 @@ class ScenarioReplayTest {
             keys.add(idempotencyKey);
             SiteReply reply = replies.isEmpty() ? new SiteReply.Placement(createPlacement("x")) : replies.removeFirst();
             scheduleAt(timeUs, () -> onReply.accept(reply, timeUs));
+        }
+
+        @Override
+        public void listTasks(String site, Consumer<List<TaskStatus>> onTasks) {
+            onTasks.accept(listedTasks.isEmpty() ? List.of() : List.of(listedTasks.removeFirst()));
         }
 
         @Override

@@ -38,10 +38,10 @@ class ReporterTest {
         assertThat(List.of(report.requestCount(), report.placedCount(), report.refusedCount()))
                 .containsExactly(3, 1, 2);
         assertThat(report.refusalsByReason()).isEqualTo(Map.of("no_capacity", 1L, "shed_shortfall", 1L));
-        assertThat(report.waitMs()).isEqualTo(new Percentiles(3, 35, 100, 100));
+        assertThat(report.waitMs()).isEqualTo(new Percentiles(3, 35, 100, 100, 100));
         assertThat(report.waitOverTwoRoundTripsMs().p50()).isEqualTo(15);
-        assertThat(report.interruptionMs()).isEqualTo(new Percentiles(1, 7, 7, 7));
-        assertThat(report.cityRttMs()).isEqualTo(new Percentiles(3, 60, 70, 70));
+        assertThat(report.interruptionMs()).isEqualTo(new Percentiles(1, 7, 7, 7, 7));
+        assertThat(report.cityRttMs()).isEqualTo(new Percentiles(3, 60, 70, 70, 70));
         assertThat(report.messagesPerRequest()).isEqualTo(4);
         assertThat(report.backgroundMessagesPerSitePerSecond()).isEqualTo(1);
         assertThat(report.holdsPerPlacement()).isEqualTo(2);
@@ -118,11 +118,11 @@ class ReporterTest {
         Report report = Reporter.createReport(record.build());
         assertThat(report.recovery())
                 .isEqualTo(new Recovery(
-                        new Percentiles(1, 3500, 3500, 3500),
-                        new Percentiles(0, 0, 0, 0),
-                        new Percentiles(1, 5200, 5200, 5200),
-                        new Percentiles(0, 0, 0, 0),
-                        new Percentiles(0, 0, 0, 0),
+                        new Percentiles(1, 3500, 3500, 3500, 3500),
+                        new Percentiles(0, 0, 0, 0, 0),
+                        new Percentiles(1, 5200, 5200, 5200, 5200),
+                        new Percentiles(0, 0, 0, 0, 0),
+                        new Percentiles(0, 0, 0, 0, 0),
                         1,
                         0));
         assertThat(report.inherentLimits()).isEqualTo(new InherentLimits(3, 0, 0, 0, 0, 0, 1));
@@ -145,7 +145,7 @@ class ReporterTest {
                 .addRun("a", ORIGIN, 1, 8400, END_MS, null);
         Recovery recovery = Reporter.createReport(record.build()).recovery();
         assertThat(recovery.hostSiteLossMs().count()).isZero();
-        assertThat(recovery.hostAndOriginLossMs()).isEqualTo(new Percentiles(1, 7400, 7400, 7400));
+        assertThat(recovery.hostAndOriginLossMs()).isEqualTo(new Percentiles(1, 7400, 7400, 7400, 7400));
     }
 
     @Test
@@ -158,8 +158,8 @@ class ReporterTest {
 
         Recovery recovery = Reporter.createReport(record.build()).recovery();
 
-        assertThat(recovery.machineLossMs()).isEqualTo(new Percentiles(1, 3500, 3500, 3500));
-        assertThat(recovery.machineAndOriginLossMs()).isEqualTo(new Percentiles(1, 6700, 6700, 6700));
+        assertThat(recovery.machineLossMs()).isEqualTo(new Percentiles(1, 3500, 3500, 3500, 3500));
+        assertThat(recovery.machineAndOriginLossMs()).isEqualTo(new Percentiles(1, 6700, 6700, 6700, 6700));
     }
 
     @Test
@@ -173,7 +173,7 @@ class ReporterTest {
         Report report = Reporter.createReport(record.build());
 
         assertThat(report.moves())
-                .isEqualTo(new MoveSummary(Map.of("watermark", 1L), 1, new Percentiles(1, 7, 7, 7), 1, 256, 1, 0));
+                .isEqualTo(new MoveSummary(Map.of("watermark", 1L), 1, new Percentiles(1, 7, 7, 7, 7), 1, 256, 1, 0));
         assertThat(report.holdsPerPlacement()).isZero();
         assertThat(report.interruptionMs().count()).isZero();
         assertThat(report.formatSummary()).contains("512.00 messages per request", "256.00 per request or move");

@@ -20,6 +20,8 @@ final class LineFormatter {
         appendOptionalNumber("machine", line.machine());
         appendOptionalNumber("fencing_token", line.fencingToken());
         appendConstant("reason", line.reason());
+        appendString("model", line.model());
+        appendOptionalNumber("memory_mib", line.memoryMib());
         return endLine();
     }
 

@@ -4,11 +4,13 @@ import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.worker.ModelStore;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.record.ExecutionLine.Event;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the events of one process lifetime into the lines of the run record. */
 public final class RunRecorder implements NodeObserver {
@@ -42,6 +44,11 @@ public final class RunRecorder implements NodeObserver {
     }
 
     @Override
+    public void onExecutionReady(Assignment assignment, long nowNanos) {
+        writeTaskEvent(Event.READY, assignment, null, nowNanos);
+    }
+
+    @Override
     public void onStep(long nowNanos) {
         sink.writeExecution(
                 new ExecutionLine(nanosToMicros.applyAsLong(nowNanos), Event.STEP, null, null, null, null, null, null));
@@ -49,15 +56,34 @@ public final class RunRecorder implements NodeObserver {
 
     @Override
     public void onExecutionStopped(Assignment assignment, StopReason reason, long nowNanos) {
+        writeTaskEvent(Event.STOP, assignment, convertReason(reason), nowNanos);
+    }
+
+    private void writeTaskEvent(Event event, Assignment assignment, @Nullable Reason reason, long nowNanos) {
         sink.writeExecution(new ExecutionLine(
                 nanosToMicros.applyAsLong(nowNanos),
-                Event.STOP,
+                event,
                 assignment.getSpec().getId(),
                 assignment.getOrigin(),
                 null,
                 null,
                 null,
-                convertReason(reason)));
+                reason));
+    }
+
+    @Override
+    public void onModelChanged(ModelStore.Entry entry, long nowNanos) {
+        Event event = switch (entry.state()) {
+            case LOADING -> Event.MODEL_LOADING;
+            case LOADED -> Event.MODEL_LOADED;
+            case UNLOADING -> null;
+            case UNLOADED -> Event.MODEL_UNLOADED;
+        };
+        if (event != null) {
+            ModelStore.Key key = entry.key();
+            sink.writeExecution(ExecutionLine.ofModel(
+                    nanosToMicros.applyAsLong(nowNanos), event, site, key.machine(), key.model(), entry.memoryMib()));
+        }
     }
 
     @Override

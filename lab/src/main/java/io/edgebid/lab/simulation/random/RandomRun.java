@@ -10,6 +10,7 @@ import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
+import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.Scenario;
@@ -113,7 +114,7 @@ public record RandomRun(
         List<HistoryLine> history = new ArrayList<>();
         try {
             city.runUntilReady();
-            history.addAll(replay.replayScenario(scenario));
+            history.addAll(replay.replayScenario(scenario, ReplayTiming.NO_WAITS));
             history.addAll(faults.getHistory());
             long extensionNanos = backoff.computeExtensionNanos();
             if (extensionNanos > 0) {
