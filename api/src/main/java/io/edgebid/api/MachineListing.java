@@ -25,5 +25,9 @@ public record MachineListing(List<Machine> machines) {
             long freeMemoryMib,
             @JsonProperty(defaultValue = "false") boolean quarantined,
             @Nullable List<Integer> quarantinedSlots,
-            @Nullable String quarantineReason) {}
+            @Nullable String quarantineReason,
+            @Nullable List<Device> devices) {}
+
+    /** One device of a machine that lists them. A task on several devices leaves no slot of them free. */
+    public record Device(String id, int slots, long freeSlots, boolean quarantined) {}
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task as its origin records it. {@code site} and {@code machine} are null while it is assigned to no site.
  *
+ * @param devices the ids of its devices while it runs, if its machine lists them
  * @param ready it can produce results now
  * @param notReadyReason null if it is ready, has ended, or is loading as usual
  * @param hostUnreachableSince RFC 3339; null unless the origin has lost contact with {@code site}
@@ -24,6 +25,7 @@ public record TaskStatus(
         TaskState state,
         @Nullable String site,
         @Nullable Integer machine,
+        @Nullable List<String> devices,
         long fencingToken,
         boolean ready,
         @Nullable String notReadyReason,

@@ -179,9 +179,16 @@ final class ResultFormatter {
                         machine.node(),
                         machine.available(),
                         machine.draining(),
-                        machine.freeAcceleratorSlots() + "/" + machine.acceleratorSlots(),
+                        machine.freeAcceleratorSlots() + "/" + machine.acceleratorSlots() + formatDevices(machine),
                         machine.freeMemoryMib() + "/" + machine.memoryMib(),
                         formatQuarantine(machine)));
+    }
+
+    private static String formatDevices(MachineListing.Machine machine) {
+        StringJoiner devices = new StringJoiner(", ", " (", ")").setEmptyValue("");
+        Objects.requireNonNullElse(machine.devices(), List.<MachineListing.Device>of())
+                .forEach(device -> devices.add(device.id() + ": " + device.freeSlots() + "/" + device.slots()));
+        return devices.toString();
     }
 
     private static String formatQuarantine(MachineListing.Machine machine) {

@@ -13,6 +13,7 @@ import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.DeviceView;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.HoldList;
@@ -153,9 +154,23 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                     .setAcceleratorSlots(machine.acceleratorSlots())
                     .setMemoryMib(machine.memoryMib())
                     .setFreeAcceleratorSlots(free.acceleratorSlots())
-                    .setFreeMemoryMib(free.memoryMib());
+                    .setFreeMemoryMib(free.memoryMib())
+                    .addAllDevices(describeDevices(index, health));
         }
         return ClientReply.newBuilder().setMachines(machines).build();
+    }
+
+    private List<DeviceView> describeDevices(int machineIndex, MachineHealth health) {
+        Machine machine = context.getSite().machines().get(machineIndex);
+        Capacity capacity = context.getLedger().getCapacity();
+        return IntStream.range(0, machine.listDevices().size())
+                .mapToObj(index -> DeviceView.newBuilder()
+                        .setId(machine.listDevices().get(index).id())
+                        .setSlotCount(machine.listDevices().get(index).slots())
+                        .setFreeSlotCount(capacity.getDeviceUsage(machineIndex).getFreeSlotCount(index))
+                        .setQuarantined(machine.hasAnySlot(index, health.getQuarantinedSlotsList()))
+                        .build())
+                .toList();
     }
 
     ClientReply listPeers() {
@@ -168,8 +183,12 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                 .build();
     }
 
-    private static List<Integer> listQuarantinedSlots(MachineHealth health) {
-        return health.getQuarantined() ? List.of() : health.getQuarantinedSlotsList();
+    /** The ledger has only the first slot of a quarantined device. */
+    private List<Integer> listQuarantinedSlots(MachineHealth health) {
+        List<Integer> slots = health.getQuarantined() ? List.of() : health.getQuarantinedSlotsList();
+        return slots.isEmpty()
+                ? slots
+                : context.getSite().machines().get(health.getMachine()).widenToDevices(slots);
     }
 
     private static ResourceView toView(Resources resources) {

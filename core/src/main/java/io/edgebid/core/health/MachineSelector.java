@@ -13,6 +13,7 @@ import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Finds a machine on which a task fits and can start, for admissions and for moves within the site alike. */
@@ -20,11 +21,20 @@ public final class MachineSelector {
     private final LeaderContext context;
     private final WorkerLeases workers;
     private final Capacity capacity;
+    private final DeviceSelector devices;
+    private final boolean hasDevices;
 
     public MachineSelector(LeaderContext context, WorkerLeases workers) {
         this.context = context;
         this.workers = workers;
         this.capacity = context.getLedger().getCapacity();
+        this.devices = new DeviceSelector(context, workers);
+        this.hasDevices = context.getSite().machines().stream().anyMatch(machine -> machine.devices() != null);
+    }
+
+    /** Every reservation gets its machine through this, since it needs devices there too. */
+    public DeviceSelector getDevices() {
+        return devices;
     }
 
     /**
@@ -34,15 +44,17 @@ public final class MachineSelector {
     public Admission selectMachine(AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
-        IntPredicate canStart = machine ->
-                isEligible.test(machine) && workers.canStart(machine, spec) && !workers.isAtExecutionLimit(machine);
+        IntPredicate fits = machine ->
+                isEligible.test(machine) && workers.canStart(machine, spec) && devices.fitsMachine(machine, spec);
+        IntPredicate canStart = machine -> fits.test(machine) && !workers.isAtExecutionLimit(machine);
         Admission any = capacity.admit(demand, canStart);
         if (any instanceof Admission.Declined(DeclineReason reason)) {
-            return reason != DeclineReason.DECLINE_REASON_HELD
-                            && capacity.admit(demand, isEligible.and(machine -> workers.canStart(machine, spec)))
-                                    instanceof Admission.Admitted
-                    ? new Admission.Declined(DeclineReason.DECLINE_REASON_TASK_LIMIT)
-                    : any;
+            return new Admission.Declined(
+                    reason != DeclineReason.DECLINE_REASON_HELD
+                                    && capacity.admit(demand, fits) instanceof Admission.Admitted
+                            ? DeclineReason.DECLINE_REASON_TASK_LIMIT
+                            : devices.refineReason(
+                                    reason, spec, isEligible.and(machine -> canTakeTasks(machine, spec))));
         }
         if (!terms.hasFailures() && !capacity.hasQuarantines()) {
             return any;
@@ -68,12 +80,21 @@ public final class MachineSelector {
         return new Readiness(!workers.runsProcesses() && (!loaded || spec.getKind() == TaskKind.TASK_KIND_CHAT), 0);
     }
 
-    /** Returns whether it is worth freeing capacity on the machine for the task. */
-    public boolean canRun(int machine, TaskSpec spec) {
-        return workers.canStart(machine, spec)
-                && !capacity.isDraining(machine)
-                && !isAtTaskLimit(machine)
-                && !capacity.getHealth(machine).getQuarantined();
+    /** Lists where on the machine capacity could be freed for the task. */
+    public List<RoomOption> listRoomOptions(int machine, TaskSpec spec) {
+        return canTakeTasks(machine, spec) && !capacity.getHealth(machine).getQuarantined()
+                ? new RoomOptions(context, devices).listOptions(machine, spec)
+                : List.of();
+    }
+
+    /** Returns the most slots that one task can get on the machine, and its free memory, apart from {@code claimed}. */
+    public Resources getTaskRoom(int machine, ResourcesByMachine claimed) {
+        Resources room = capacity.getFreeOnMachine(machine);
+        if (context.getSite().machines().get(machine).devices() != null) {
+            long maxTaskSlots = capacity.getDeviceUsage(machine).computeMaxTaskSlots();
+            room = new Resources(Math.min(room.acceleratorSlots(), maxTaskSlots), room.memoryMib(), 0);
+        }
+        return room.minus(claimed.getOnMachine(machine));
     }
 
     /** Reports what {@link #selectMachine} can give a submission, as a last resort too, apart from {@code claimed}. */
@@ -85,9 +106,17 @@ public final class MachineSelector {
                 Resources room = capacity.getFreeOnMachine(machine).minus(claimed.getOnMachine(machine));
                 report.addFreeSlots(Math.clamp(room.acceleratorSlots(), 0, workers.getMaxSlotsPerExecution(machine)));
                 report.addFreeMemoryMib((int) Math.max(0, room.memoryMib()));
+                if (hasDevices) {
+                    report.addMaxTaskSlots(
+                            (int) Math.max(0, getTaskRoom(machine, claimed).acceleratorSlots()));
+                }
             }
         }
         return report;
+    }
+
+    private boolean canTakeTasks(int machine, TaskSpec spec) {
+        return workers.canStart(machine, spec) && !capacity.isDraining(machine) && !isAtTaskLimit(machine);
     }
 
     private boolean isAtTaskLimit(int machine) {
@@ -97,7 +126,9 @@ public final class MachineSelector {
     private boolean hasHealthyRoom(int machine, TaskSpec spec) {
         MachineHealth health = capacity.getHealth(machine);
         long slotCount = capacity.getFreeOnMachine(machine).acceleratorSlots() - health.getQuarantinedSlotsCount();
-        return !health.getQuarantined() && spec.getAcceleratorSlots() <= Math.max(0, slotCount);
+        return !health.getQuarantined()
+                && spec.getAcceleratorSlots() <= Math.max(0, slotCount)
+                && devices.fitsMachine(machine, spec, health.getQuarantinedSlotsList());
     }
 
     private boolean hasFailedOn(int machine, AnnouncementOrBuilder terms) {

@@ -133,8 +133,7 @@ public final class Quarantines {
                 health.addAllQuarantinedSlots(slot == WHOLE_MACHINE ? List.of() : List.of(slot))
                         .setQuarantined(health.getQuarantined()
                                 || slot == WHOLE_MACHINE
-                                || health.getQuarantinedSlotsCount()
-                                        == getMachine(machine).acceleratorSlots())
+                                || health.getQuarantinedSlotsCount() == countParts(getMachine(machine)))
                         .setReason(report.getReason())
                         .setExecutionId(report.getLocation().getExecutionId())
                         .setLongestRunMs(report.getLongestRunMs());
@@ -149,6 +148,13 @@ public final class Quarantines {
             }
             appendEvent(EventKind.EVENT_KIND_QUARANTINED, machine, after, before, health.getReason());
         }
+    }
+
+    /** Counts what can be quarantined singly. */
+    private static int countParts(Machine machine) {
+        return machine.devices() == null
+                ? machine.acceleratorSlots()
+                : machine.listDevices().size();
     }
 
     private static List<Integer> listQuarantined(MachineHealth health) {

@@ -210,9 +210,11 @@ public final class ExecutionSupervisor {
             return false;
         }
         if (reservation.getExecutionId() == 0) {
-            update(reservation.toBuilder().setId(context.generateId()).setMachine(machine));
+            update(restarts.assignMachine(
+                    reservation.toBuilder().setId(context.generateId()), machine, reservation.getFailures()));
         } else {
-            relocations.createHold(reservation, machine);
+            relocations.createHold(
+                    reservation, hold -> restarts.assignMachine(hold, machine, reservation.getFailures()));
             instructWorker(reservation);
             reportStatus(reservation);
         }

@@ -5,6 +5,8 @@ import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
@@ -34,7 +36,8 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
                 .setLastFailure(status.getFailure())
                 .build();
         if (history.getFailureCount() == 1 && !history.getEvaluated()) {
-            quarantines.recordFailure(reservation.getMachine(), status.getExecutionId(), status.getSlotsList());
+            quarantines.recordFailure(
+                    reservation.getMachine(), status.getExecutionId(), listSlots(reservation, status));
         }
         return history;
     }
@@ -43,7 +46,8 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
     FailureHistory recordProgress(Reservation reservation, ExecutionProgress progress) {
         ExecutionStatus status = progress.status();
         Uptime uptime = progress.getUptime();
-        quarantines.recordUptime(reservation.getMachine(), status.getExecutionId(), status.getSlotsList(), uptime);
+        quarantines.recordUptime(
+                reservation.getMachine(), status.getExecutionId(), listSlots(reservation, status), uptime);
         FailureHistory history = reservation.getFailures();
         if (history.getFailureCount() == 0 && history.getLocationsCount() == 0) {
             return history;
@@ -113,11 +117,22 @@ record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantin
         }
     }
 
+    /** A device fails as a whole, so its first slot stands for it in every history and quarantine. */
+    private List<Integer> listSlots(Reservation reservation, ExecutionStatus status) {
+        if (reservation.getDeviceIdsCount() == 0 || status.getSlotsCount() == 0) {
+            return status.getSlotsList();
+        }
+        Machine machine = context.getSite().machines().get(reservation.getMachine());
+        return machine.describeDevices(reservation.getDeviceIdsList()).stream()
+                .map(DeviceSlots::getFirstSlot)
+                .toList();
+    }
+
     private FailureLocation getPosition(Reservation reservation, ExecutionStatus status) {
         return FailureLocation.newBuilder()
                 .setSite(context.getSiteId())
                 .setMachine(reservation.getMachine())
-                .addAllSlots(status.getSlotsList())
+                .addAllSlots(listSlots(reservation, status))
                 .setExecutionId(status.getExecutionId())
                 .build();
     }

@@ -41,6 +41,7 @@ final class PlacementStatuses {
                             ready ? PlacementPhase.PLACEMENT_PHASE_READY : PlacementPhase.PLACEMENT_PHASE_STARTED)
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setEndpoint(progress.getEndpoint())
+                    .addAllDeviceIds(reservation.getDeviceIdsList())
                     .setCheckpoint(
                             progress.getCheckpoint().toBuilder().clearState().clearBlob());
         }

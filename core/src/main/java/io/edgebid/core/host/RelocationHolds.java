@@ -9,6 +9,7 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,10 @@ final class RelocationHolds {
         return reservation.getSpec().toBuilder().clearUplinkMbps().build();
     }
 
-    void createHold(Reservation running, int machine) {
-        Reservation hold = context.writeReservation(
-                context.createReservation(toMachineDemand(running), ReservationState.RESERVATION_STATE_HELD)
-                        .setMachine(machine)
-                        .setCause(MoveCause.MOVE_CAUSE_DRAIN));
+    void createHold(Reservation running, UnaryOperator<Reservation.Builder> assignMachine) {
+        Reservation hold = context.writeReservation(assignMachine
+                .apply(context.createReservation(toMachineDemand(running), ReservationState.RESERVATION_STATE_HELD))
+                .setCause(MoveCause.MOVE_CAUSE_DRAIN));
         holdIdsByExecutionId.put(running.getExecutionId(), hold.getHoldId());
         context.schedule(Timing.PREPARATION_DEADLINE, () -> {
             if (findHold(hold.getHoldId()) != null) {
@@ -51,7 +51,14 @@ final class RelocationHolds {
         if (hold != null) {
             context.removeReservation(hold);
             if (ended.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
-                ended.setId(context.generateId()).setMachine(hold.getMachine());
+                ended.setId(context.generateId())
+                        .setMachine(hold.getMachine())
+                        .clearDeviceIds()
+                        .addAllDeviceIds(hold.getDeviceIdsList())
+                        .clearWeightsMib();
+                if (hold.hasWeightsMib()) {
+                    ended.setWeightsMib(hold.getWeightsMib());
+                }
             }
         }
     }

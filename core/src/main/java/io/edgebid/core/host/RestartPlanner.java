@@ -52,7 +52,9 @@ final class RestartPlanner {
         boolean fits = workers.supportsTask(
                         reservation.getMachine(),
                         Checkpoints.describeRequirements(reservation.getSpec(), reservation.getCheckpoint()))
-                && workers.hasRoomToStart(reservation);
+                && workers.hasRoomToStart(reservation)
+                && (!workers.isAvailable(reservation.getMachine())
+                        || selector.getDevices().reassignDevices(reservation));
         if (!fits || !workers.isAvailable(reservation.getMachine())) {
             fits |= changeMachine(reservation, admitElsewhere(reservation));
         } else if (!backoff.isWaiting(reservation) && shouldLeave(reservation)) {
@@ -82,6 +84,11 @@ final class RestartPlanner {
     /** Finds room on another machine of this site that is not quarantined. */
     Admission admitElsewhere(ReservationOrBuilder reservation) {
         return selectMachine(reservation, /* lastResort= */ true);
+    }
+
+    /** Puts the task, or a hold for it, on the machine that {@link #admitElsewhere} has found. */
+    Reservation.Builder assignMachine(Reservation.Builder reservation, int machine, FailureHistory failures) {
+        return selector.getDevices().assignMachine(reservation, machine, failures);
     }
 
     private Admission selectMachine(ReservationOrBuilder reservation, boolean lastResort) {
@@ -129,7 +136,7 @@ final class RestartPlanner {
 
     private boolean changeMachine(Reservation.Builder reservation, Admission admission) {
         if (admission instanceof Admission.Admitted(int machine)) {
-            reservation.setId(context.generateId()).setMachine(machine);
+            assignMachine(reservation.setId(context.generateId()), machine, reservation.getFailures());
             return true;
         }
         return false;

@@ -6,6 +6,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
@@ -160,6 +161,17 @@ public final class WorkerLeases {
         return context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)
                 && (session.formatVersion >= Checkpoints.BLOB_FORMAT_VERSION
                         || session.reportReceiptNanos == Timing.NEVER);
+    }
+
+    /** Returns null unless the machine has reported that it runs the task's model as a server. */
+    public @Nullable ModelServerLimits findModelServer(int machine, TaskSpec spec) {
+        List<ModelServerLimits> servers = sessionsByMachine.get(machine).modelServers;
+        for (int index = 0; index < servers.size(); index++) {
+            if (servers.get(index).getModel().equals(spec.getModel())) {
+                return servers.get(index);
+            }
+        }
+        return null;
     }
 
     public int getMaxSlotsPerExecution(int machine) {

@@ -2,6 +2,7 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
@@ -30,6 +31,7 @@ final class WorkerSession {
 
     int maxExecutionCount = Integer.MAX_VALUE;
     int maxSlotsPerExecution = Integer.MAX_VALUE;
+    List<ModelServerLimits> modelServers = List.of();
 
     long reportSentNanos;
     long reportReceiptNanos = Timing.NEVER;
@@ -59,6 +61,7 @@ final class WorkerSession {
         runsProcesses = report.getRunsProcesses();
         formatVersion = report.getFormatVersion();
         maxExecutionCount = toLimit(report.getMaxExecutionCount());
+        modelServers = report.getModelServersList();
         maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
         reportReceiptNanos = nowNanos;
         disconnected = false;

@@ -1,5 +1,6 @@
 package io.edgebid.core.ledger;
 
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
@@ -9,6 +10,7 @@ import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,8 +32,8 @@ public final class Capacity {
     Capacity(Site site) {
         this.site = site;
         this.total = site.sumCapacity();
-        this.committed = new Usage(site.machines().size());
-        this.reserved = new Usage(site.machines().size());
+        this.committed = new Usage(site.machines());
+        this.reserved = new Usage(site.machines());
     }
 
     public Resources getTotal() {
@@ -77,9 +79,28 @@ public final class Capacity {
 
     /** Returns the machine's free slots and memory, which are negative after its declared capacity was lowered. */
     public Resources getFreeOnMachine(int index) {
+        return getFreeOnMachine(reserved, index);
+    }
+
+    /** The same without the holds. */
+    public Resources getUncommittedOnMachine(int index) {
+        return getFreeOnMachine(committed, index);
+    }
+
+    /** Returns a live view of what is held or committed on the machine's devices and model servers. */
+    public DeviceUsage getDeviceUsage(int machine) {
+        return reserved.getDeviceUsage(machine);
+    }
+
+    /** The same without the holds. */
+    public DeviceUsage getCommittedDeviceUsage(int machine) {
+        return committed.getDeviceUsage(machine);
+    }
+
+    private Resources getFreeOnMachine(Usage usage, int index) {
         Machine machine = index < site.machines().size() ? site.machines().get(index) : new Machine(index, 0, 0);
         return new Resources(
-                machine.acceleratorSlots() - reserved.slots[index], machine.memoryMib() - reserved.memoryMib[index], 0);
+                machine.acceleratorSlots() - usage.slots[index], machine.memoryMib() - usage.memoryMib[index], 0);
     }
 
     public DrainState getDrainState() {
@@ -206,12 +227,16 @@ public final class Capacity {
     }
 
     private static final class Usage {
+        final List<Machine> machines;
+        final Map<Integer, DeviceUsage> devicesByMachine = new HashMap<>();
         long[] slots;
         long[] memoryMib;
         int[] taskCounts;
         Resources sum = Resources.ZERO;
 
-        Usage(int machineCount) {
+        Usage(List<Machine> machines) {
+            this.machines = machines;
+            int machineCount = machines.size();
             slots = new long[machineCount];
             memoryMib = new long[machineCount];
             taskCounts = new int[machineCount];
@@ -233,6 +258,22 @@ public final class Capacity {
             slots[machine] += sign * amount.acceleratorSlots();
             memoryMib[machine] += sign * amount.memoryMib();
             taskCounts[machine] += sign;
+            if (reservation.hasWeightsMib() || !listDevices(machine).isEmpty()) {
+                DeviceUsage devices = getDeviceUsage(machine);
+                long previousWeightsMib = devices.getWeightsMib();
+                devices.account(reservation, sign);
+                long addedMib = devices.getWeightsMib() - previousWeightsMib;
+                memoryMib[machine] += addedMib;
+                sum = sum.plus(new Resources(0, addedMib, 0));
+            }
+        }
+
+        DeviceUsage getDeviceUsage(int machine) {
+            return devicesByMachine.computeIfAbsent(machine, _ -> new DeviceUsage(listDevices(machine)));
+        }
+
+        private List<Device> listDevices(int machine) {
+            return machine < machines.size() ? machines.get(machine).listDevices() : List.of();
         }
     }
 }

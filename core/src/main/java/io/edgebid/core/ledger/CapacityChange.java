@@ -2,6 +2,7 @@ package io.edgebid.core.ledger;
 
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.proto.MoveCause;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,8 @@ public record CapacityChange(
         String taskId,
         @Nullable Integer machine,
         Resources resources,
-        MoveCause cause) {
+        MoveCause cause,
+        List<String> deviceIds) {
     /** {@code COMMIT} replaces the hold of the same reservation, if there is one. */
     public enum Kind {
         HOLD,

@@ -327,6 +327,7 @@ public final class Ledger {
                 reservation.getSpec().getId(),
                 forwarding ? null : reservation.getMachine(),
                 Resources.of(reservation.getSpec()),
-                reservation.getCause()));
+                reservation.getCause(),
+                reservation.getDeviceIdsList()));
     }
 }

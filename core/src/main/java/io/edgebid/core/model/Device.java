@@ -14,6 +14,9 @@ public record Device(String id, int slots) {
     /** Eight GPUs with seven MIG instances each fit. */
     public static final int MAX_COUNT_PER_MACHINE = 64;
 
+    /** A machine's listing names each slot of a quarantined device. */
+    private static final int MAX_SLOT_COUNT = 1024;
+
     /** Excludes the comma that separates ids, and everything that a shell would interpret. */
     private static final String ID_PATTERN = "\\w[\\w./:-]{0,63}";
 
@@ -22,14 +25,13 @@ public record Device(String id, int slots) {
             throw new IllegalArgumentException(
                     "id must have 1 to 64 ASCII letters, digits and, after the first, _./:-");
         }
-        if (slots < 1) {
-            throw new IllegalArgumentException("slots must be at least 1, got " + slots);
+        if (slots < 1 || slots > MAX_SLOT_COUNT) {
+            throw new IllegalArgumentException("slots must be from 1 to %d, got %d".formatted(MAX_SLOT_COUNT, slots));
         }
     }
 
-    /** Saturates, so that a range check rejects a sum that overflows. */
     public static int sumSlots(List<Device> devices) {
-        return Math.clamp(devices.stream().mapToLong(Device::slots).sum(), 0, Integer.MAX_VALUE);
+        return devices.stream().mapToInt(Device::slots).sum();
     }
 
     /** Throws {@link IllegalArgumentException} unless a machine with {@code acceleratorSlots} can have these devices. */

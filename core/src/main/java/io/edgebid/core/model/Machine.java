@@ -3,6 +3,7 @@ package io.edgebid.core.model;
 import io.edgebid.core.proto.DeviceSlots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,33 @@ public record Machine(
             firstSlot += device.slots();
         }
         return described;
+    }
+
+    /** Returns whether the device at {@code deviceIndex} has one of these slot indexes. */
+    public boolean hasAnySlot(int deviceIndex, List<Integer> slots) {
+        if (slots.isEmpty()) {
+            return false;
+        }
+        int firstSlot = Device.sumSlots(listDevices().subList(0, deviceIndex));
+        int slotCount = listDevices().get(deviceIndex).slots();
+        return slots.stream().anyMatch(slot -> slot >= firstSlot && slot < firstSlot + slotCount);
+    }
+
+    /** Returns these slot indexes, and all others of their devices. */
+    public List<Integer> widenToDevices(List<Integer> slots) {
+        if (devices == null) {
+            return slots;
+        }
+        List<Integer> widened = new ArrayList<>();
+        int firstSlot = 0;
+        for (int index = 0; index < devices.size(); index++) {
+            int endSlot = firstSlot + devices.get(index).slots();
+            if (hasAnySlot(index, slots)) {
+                IntStream.range(firstSlot, endSlot).forEach(widened::add);
+            }
+            firstSlot = endSlot;
+        }
+        return widened;
     }
 
     public Resources toResources() {

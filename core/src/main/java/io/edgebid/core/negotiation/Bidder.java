@@ -181,11 +181,11 @@ public final class Bidder {
                         announcement.hasReservePrice() && computePrice(spec, machine) <= announcement.getReservePrice();
                 ReservationState state =
                         awarded ? ReservationState.RESERVATION_STATE_AWARDED : ReservationState.RESERVATION_STATE_HELD;
-                sendBid(context.writeReservation(context.createReservation(spec, state)
+                sendBid(context.writeReservation(capacityPolicy
+                        .assignMachine(context.createReservation(spec, state), machine, announcement)
                         .setOrigin(origin)
                         .setAttemptId(announcement.getAttemptId())
-                        .setCause(announcement.getCause())
-                        .setMachine(machine)));
+                        .setCause(announcement.getCause())));
                 yield null;
             }
         };

@@ -1,6 +1,7 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.health.MachineSelector;
+import io.edgebid.core.health.RoomOption;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
@@ -16,6 +17,7 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Quota;
+import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +69,8 @@ public final class CapacityPolicy {
             AnnouncementOrBuilder terms, IntPredicate isEligible, ResourcesByMachine claimed) {
         Resources demand = Resources.of(terms.getSpec());
         Admission admission = selector.selectMachine(
-                terms, isEligible.and(machine -> demand.withoutUplink().fitsIn(getMachineRoom(machine, claimed))));
+                terms,
+                isEligible.and(machine -> demand.withoutUplink().fitsIn(selector.getTaskRoom(machine, claimed))));
         boolean fits = !(admission instanceof Admission.Declined(DeclineReason reason))
                 || Demand.allowsLastResort(reason, terms);
         if (fits && demand.fitsIn(getSiteRoom(terms.getSpec().getPriority(), claimed))) {
@@ -99,9 +102,15 @@ public final class CapacityPolicy {
         return Quotas.findExceeded(quotas, spec, MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
     }
 
-    /** Returns whether it is worth freeing capacity on the machine for the task. */
-    public boolean canRun(int machine, TaskSpec spec) {
-        return selector.canRun(machine, spec) && !isAtTaskLimit(context.getSiteId());
+    /** Lists where on the machine it is worth freeing capacity for the task. */
+    public List<RoomOption> listRoomOptions(int machine, TaskSpec spec) {
+        return isAtTaskLimit(context.getSiteId()) ? List.of() : selector.listRoomOptions(machine, spec);
+    }
+
+    /** Puts the reservation on the machine that has admitted {@code terms}. */
+    public Reservation.Builder assignMachine(
+            Reservation.Builder reservation, int machine, AnnouncementOrBuilder terms) {
+        return selector.getDevices().assignMachine(reservation, machine, terms.getFailures());
     }
 
     public Readiness estimateReadiness(int machine, TaskSpec spec) {
@@ -114,11 +123,6 @@ public final class CapacityPolicy {
 
     private boolean isAtTaskLimit(String origin) {
         return context.getLedger().getReservations().isFull(origin, !context.isLocal(origin));
-    }
-
-    /** Returns the machine's slots and memory that are neither reserved nor in {@code claimed}. */
-    public Resources getMachineRoom(int machine, ResourcesByMachine claimed) {
-        return capacity.getFreeOnMachine(machine).minus(claimed.getOnMachine(machine));
     }
 
     /** Returns the room of the whole site that a submission with this priority may use beside {@code claimed}. */

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.health.RoomOption;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
@@ -77,22 +78,24 @@ public final class ClaimHandler {
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if ((terms.hasMachine() && machine != terms.getMachine())
                     || !machineDemand.fitsIn(
-                            context.getSite().machines().get(machine).toResources())
-                    || !policy.canRun(machine, spec)) {
+                            context.getSite().machines().get(machine).toResources())) {
                 continue;
             }
-            Blockers blockers = findBlockers(
-                    reservations.listHostedOnMachine(machine).stream(),
-                    machineDemand.getShortfall(capacity.getFreeOnMachine(machine)));
-            long holdId = Math.min(blockers.oldestHoldId(), uplinkBlockers.oldestHoldId());
-            long blockedNanos =
-                    context.getAge(blockingNanosByHoldId.computeIfAbsent(holdId, _ -> context.getNowNanos()))
-                            + (blockers.maxPriority() >= spec.getPriority() ? EQUAL_PRIORITY_PENALTY : 0);
-            if (claims.canClaim(origin, spec, machine)
-                    && policy.fitsQuotas(origin, spec, blockers.sum().plus(uplinkBlockers.sum()))) {
-                ClaimQuote.Builder quote =
-                        ClaimQuote.newBuilder().setTaskId(spec.getId()).setMachine(machine);
-                quotes.putIfAbsent(holdId, quote.setBlockedNanos(blockedNanos).build());
+            for (RoomOption option : policy.listRoomOptions(machine, spec)) {
+                Blockers blockers = findBlockers(
+                        reservations.listHostedOnMachine(machine).stream().filter(option::isUsedBy),
+                        machineDemand.getShortfall(option.room()));
+                long holdId = Math.min(blockers.oldestHoldId(), uplinkBlockers.oldestHoldId());
+                long blockedNanos =
+                        context.getAge(blockingNanosByHoldId.computeIfAbsent(holdId, _ -> context.getNowNanos()))
+                                + (blockers.maxPriority() >= spec.getPriority() ? EQUAL_PRIORITY_PENALTY : 0);
+                if (claims.canClaim(origin, spec, machine)
+                        && policy.fitsQuotas(origin, spec, blockers.sum().plus(uplinkBlockers.sum()))) {
+                    ClaimQuote.Builder quote =
+                            ClaimQuote.newBuilder().setTaskId(spec.getId()).setMachine(machine);
+                    quotes.putIfAbsent(
+                            holdId, quote.setBlockedNanos(blockedNanos).build());
+                }
             }
         }
         return quotes.values().stream().min(Comparator.comparingLong(ClaimQuote::getBlockedNanos));

@@ -1,6 +1,7 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.peer.LoadReports;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
@@ -54,8 +55,8 @@ final class Shortages {
         int slots = 0;
         int memoryMib = 0;
         for (int index = 0; index < Math.min(report.getFreeSlotsCount(), report.getFreeMemoryMibCount()); index++) {
-            slots = Math.max(slots, report.getFreeSlots(index));
-            if (report.getFreeSlots(index) >= demand.acceleratorSlots()) {
+            slots = Math.max(slots, LoadReports.getMaxTaskSlots(report, index));
+            if (LoadReports.getMaxTaskSlots(report, index) >= demand.acceleratorSlots()) {
                 memoryMib = Math.max(memoryMib, report.getFreeMemoryMib(index));
             }
         }

@@ -186,9 +186,9 @@ public final class MoveCoordinator {
             ReservationState state = moves.getTask(move).hasPlacement()
                     ? ReservationState.RESERVATION_STATE_AWARDED
                     : ReservationState.RESERVATION_STATE_SUSPENDED;
-            Reservation reservation = context.writeReservation(context.createReservation(move.spec, state)
-                    .setMachine(machine)
-                    .setCause(move.demand.cause()));
+            Reservation reservation = context.writeReservation(
+                    capacity.assignMachine(context.createReservation(move.spec, state), machine, terms)
+                            .setCause(move.demand.cause()));
             suspensions.handOver(
                     move,
                     Placement.newBuilder()

@@ -47,6 +47,8 @@ final class ReportedStatus {
         }
         return changed.setFencingToken(status.getFencingToken())
                 .setEndpoint(status.getEndpoint())
+                .clearDeviceIds()
+                .addAllDeviceIds(status.getDeviceIdsList())
                 .setAwaitingExecution(false)
                 .setReady(!started && placement.getReady())
                 .build();

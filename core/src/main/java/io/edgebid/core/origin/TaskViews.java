@@ -34,6 +34,9 @@ public final class TaskViews {
                 .setFailureCount(task.getFailures().getFailureCount())
                 .setLastFailure(task.getFailures().getLastFailure())
                 .setCheckpointError(task.getCheckpointError());
+        if (running) {
+            view.addAllDeviceIds(placement.getDeviceIdsList());
+        }
         if (task.hasOwedMove()) {
             view.setDelayedMove(task.getOwedMove().getCause()).setPreparing(TaskCounts.isPreparing(task));
         }

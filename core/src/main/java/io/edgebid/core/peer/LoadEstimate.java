@@ -167,6 +167,9 @@ public final class LoadEstimate {
             }
             long machineFitCount = 0;
             for (int index = 0; index < machineCount; index++) {
+                if (demand.acceleratorSlots() > LoadReports.getMaxTaskSlots(report, index)) {
+                    continue;
+                }
                 machineFitCount += Math.min(
                         divide(report.getFreeSlots(index), demand.acceleratorSlots()),
                         divide(report.getFreeMemoryMib(index), demand.memoryMib()));

@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.health.RoomOption;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
@@ -151,17 +152,17 @@ public final class RoomMaker {
                 claims.sumClaims(priority, waiter.move.getDemand().cause());
         Resources siteDeficit =
                 demand.getShortfall(capacity.getSiteRoom(priority, claimed).plus(leaving.total()));
-        Map<Integer, Resources> deficitsByMachine = new LinkedHashMap<>();
+        Map<RoomOption, Resources> deficitsByOption = new LinkedHashMap<>();
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
-            if (!capacity.canRun(machine, waiter.spec)) {
-                continue;
+            for (RoomOption option : capacity.listRoomOptions(machine, waiter.spec)) {
+                Resources room =
+                        option.room().minus(claimed.getOnMachine(machine)).plus(leaving.getOnMachine(machine));
+                Resources deficit = demand.withoutUplink().getExcessOver(room);
+                if (deficit.isZero() && siteDeficit.isZero()) {
+                    return new Plan(machine, List.of());
+                }
+                deficitsByOption.put(option, deficit);
             }
-            Resources room = capacity.getMachineRoom(machine, claimed).plus(leaving.getOnMachine(machine));
-            Resources deficit = demand.withoutUplink().getExcessOver(room);
-            if (deficit.isZero() && siteDeficit.isZero()) {
-                return new Plan(machine, List.of());
-            }
-            deficitsByMachine.put(machine, deficit);
         }
         if (waiter.startedPlans.size() == MAX_PLAN_COUNT
                 || timeLeftNanos < MIN_TIME_LEFT
@@ -169,7 +170,7 @@ public final class RoomMaker {
             return null;
         }
         List<Reservation> candidates = listCandidates(waiter.spec, choice);
-        return deficitsByMachine.entrySet().stream()
+        return deficitsByOption.entrySet().stream()
                 .flatMap(entry -> Stream.ofNullable(
                         planEvictions(entry.getKey(), entry.getValue(), siteDeficit, candidates, choice)))
                 .min(Plan.COST_ORDER)
@@ -189,18 +190,15 @@ public final class RoomMaker {
                 .toList();
     }
 
-    /** Slots and memory must come from the machine. Uplink, and room under the priority reserve, may come from any. */
+    /** Slots and memory must come from the machine, or its devices. Uplink, and room under the priority reserve, may come from any. */
     private static @Nullable Plan planEvictions(
-            int machine,
+            RoomOption option,
             Resources machineDeficit,
             Resources siteDeficit,
             List<Reservation> candidates,
             EvictionChoice choice) {
-        List<Reservation> chosen = choice.choose(
-                candidates.stream()
-                        .filter(candidate -> candidate.getMachine() == machine)
-                        .toList(),
-                machineDeficit);
+        List<Reservation> chosen =
+                choice.choose(candidates.stream().filter(option::isUsedBy).toList(), machineDeficit);
         if (!machineDeficit.fitsIn(choice.sumRelief(chosen))) {
             return null;
         }
@@ -213,7 +211,7 @@ public final class RoomMaker {
                     remaining));
         }
         return chosen.size() <= MAX_EVICTION_COUNT && siteDeficit.fitsIn(choice.sumRelief(chosen))
-                ? new Plan(machine, chosen)
+                ? new Plan(option.machine(), chosen)
                 : null;
     }
 }

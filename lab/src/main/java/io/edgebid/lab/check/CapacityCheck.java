@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.scenario.DeviceLoad;
 import io.edgebid.lab.scenario.SiteUsage;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine;
@@ -103,6 +104,7 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
                         line,
                         "follows " + (previous == null ? "no hold or commit" : previous.event()));
             }
+            checkDevices(previous, line);
             if (previous != null && previous.event() != CapacityChange.Kind.RELEASE) {
                 usage.release(previous.machine(), Reservation.getResources(previous));
                 if (line.event() == CapacityChange.Kind.RELEASE && !amount.equals(Reservation.getResources(previous))) {
@@ -121,6 +123,28 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
                                     + usage.getFreeResources(line.machine()) + " free");
                 }
                 usage.allocate(line.machine(), amount);
+            }
+        }
+
+        /** A reservation keeps its devices from its first line to its release. */
+        private void checkDevices(@Nullable LedgerLine previous, LedgerLine line) {
+            if (line.machine() == null) {
+                return;
+            }
+            DeviceLoad load = usage.getDeviceLoad(line.machine());
+            if (previous == null) {
+                if (!load.canTake(line.listDevices(), line.acceleratorSlots())) {
+                    reportViolation(
+                            Rule.OVERCOMMIT,
+                            line,
+                            "takes %d slots on the devices %s of machine %d, which do not have them free"
+                                    .formatted(line.acceleratorSlots(), line.listDevices(), line.machine()));
+                }
+                load.addSlots(line.listDevices(), line.acceleratorSlots());
+            } else if (!previous.listDevices().equals(line.listDevices())) {
+                reportViolation(Rule.INVALID_LEDGER_CHANGE, line, "had the devices " + previous.listDevices());
+            } else if (line.event() == CapacityChange.Kind.RELEASE) {
+                load.addSlots(line.listDevices(), -line.acceleratorSlots());
             }
         }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.scenario.DeviceLoad;
 import io.edgebid.lab.scenario.SiteUsage;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine;
@@ -107,7 +108,11 @@ public final class SpareCapacity {
 
     /** {@code amount} is negative for a release. */
     private record UsageChange(
-            long timeUs, @Nullable String origin, @Nullable Integer machine, Resources amount) {}
+            long timeUs,
+            @Nullable String origin,
+            @Nullable Integer machine,
+            Resources amount,
+            List<String> deviceIds) {}
 
     /** A site's usage at the start of the latest query. */
     private static final class SiteCursor {
@@ -123,9 +128,14 @@ public final class SpareCapacity {
                 LedgerLine line = reservation.line();
                 if (!reservation.isHold() && Reservation.hasValidMachine(line, usage)) {
                     Resources amount = Reservation.getResources(line);
-                    changes.add(new UsageChange(line.timeUs(), line.origin(), line.machine(), amount));
+                    changes.add(
+                            new UsageChange(line.timeUs(), line.origin(), line.machine(), amount, line.listDevices()));
                     changes.add(new UsageChange(
-                            reservation.getEndUs(), line.origin(), line.machine(), Resources.ZERO.minus(amount)));
+                            reservation.getEndUs(),
+                            line.origin(),
+                            line.machine(),
+                            Resources.ZERO.minus(amount),
+                            line.listDevices()));
                 }
             }
             changes.sort(Comparator.comparingLong(UsageChange::timeUs));
@@ -135,6 +145,10 @@ public final class SpareCapacity {
             while (nextIndex < changes.size() && changes.get(nextIndex).timeUs() <= timeUs) {
                 UsageChange change = changes.get(nextIndex++);
                 usage.allocate(change.machine(), change.amount());
+                if (change.machine() != null) {
+                    usage.getDeviceLoad(change.machine())
+                            .addSlots(change.deviceIds(), change.amount().acceleratorSlots());
+                }
                 load = load.plus(change.origin(), change.amount());
             }
         }
@@ -163,16 +177,19 @@ public final class SpareCapacity {
         }
 
         private boolean keepsRoom(int machine, Resources demand, long endUs) {
-            Resources required = demand;
+            Resources free = usage.getFreeResources(machine);
+            DeviceLoad devices = usage.getDeviceLoad(machine).copy();
             for (int index = nextIndex;
                     index < changes.size() && changes.get(index).timeUs() <= endUs;
                     index++) {
                 UsageChange change = changes.get(index);
-                required = required.plus(
-                        Objects.equals(change.machine(), machine)
-                                ? change.amount()
-                                : new Resources(0, 0, change.amount().uplinkMbps()));
-                if (!usage.hasRoom(machine, required)) {
+                if (Objects.equals(change.machine(), machine)) {
+                    free = free.minus(change.amount());
+                    devices.addSlots(change.deviceIds(), change.amount().acceleratorSlots());
+                } else {
+                    free = free.minus(new Resources(0, 0, change.amount().uplinkMbps()));
+                }
+                if (!demand.getExcessOver(free).isZero() || !devices.hasRoom(demand.acceleratorSlots())) {
                     return false;
                 }
             }

@@ -69,6 +69,7 @@ public record RunRecord(
                 line.acceleratorSlots(),
                 line.memoryMib(),
                 line.uplinkMbps(),
-                line.cause());
+                line.cause(),
+                line.devices());
     }
 }

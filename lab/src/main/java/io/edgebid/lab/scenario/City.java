@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.VersionedFiles;
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
@@ -164,8 +165,12 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             List<Machine> expanded = new ArrayList<>();
             for (MachineGroup group : machines) {
                 for (int index = 0; index < group.count(); index++) {
-                    expanded.add(
-                            new Machine(expanded.size() % processCount, group.acceleratorSlots(), group.memoryMib()));
+                    expanded.add(new Machine(
+                            expanded.size() % processCount,
+                            group.acceleratorSlots(),
+                            group.memoryMib(),
+                            null,
+                            group.devices()));
                 }
             }
             return new Site(id, requireNonNullElse(district, ""), uplinkMbps, expanded, toPolicy());
@@ -173,8 +178,20 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
     }
 
     /** {@code count} identical machines. */
-    public record MachineGroup(int count, int acceleratorSlots, int memoryMib) {
+    public record MachineGroup(
+            int count,
+            int acceleratorSlots,
+            int memoryMib,
+            @Nullable List<Device> devices) {
+        public MachineGroup(int count, int acceleratorSlots, int memoryMib) {
+            this(count, acceleratorSlots, memoryMib, null);
+        }
+
         public MachineGroup {
+            if (devices != null) {
+                devices = List.copyOf(devices);
+                Device.checkList(devices, acceleratorSlots);
+            }
             checkRange("count", count, 1, Site.MAX_MACHINE_COUNT);
             checkRange("accelerator_slots", acceleratorSlots, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
             checkRange("memory_mib", memoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);

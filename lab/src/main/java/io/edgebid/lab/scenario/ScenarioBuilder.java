@@ -107,7 +107,7 @@ final class ScenarioBuilder {
             throw new IllegalArgumentException(
                     "allowed_districts of preload task " + submit.task() + " exclude site " + site);
         }
-        usage.allocate(machine, submit.getResources());
+        usage.preload(machine, submit.getResources());
         preload.add(new PinnedSubmit(submit, machine));
     }
 

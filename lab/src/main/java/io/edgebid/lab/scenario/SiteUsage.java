@@ -14,12 +14,16 @@ public final class SiteUsage {
 
     private final long[] freeSlots;
     private final long[] freeMemoryMib;
+    private final List<DeviceLoad> deviceLoads;
     private long freeUplinkMbps;
 
     public SiteUsage(Site site) {
         List<Machine> machines = site.machines();
         freeSlots = machines.stream().mapToLong(Machine::acceleratorSlots).toArray();
         freeMemoryMib = machines.stream().mapToLong(Machine::memoryMib).toArray();
+        deviceLoads = machines.stream()
+                .map(machine -> new DeviceLoad(machine.listDevices()))
+                .toList();
         freeUplinkMbps = site.uplinkMbps();
     }
 
@@ -49,7 +53,8 @@ public final class SiteUsage {
         return demand.uplinkMbps() <= freeUplinkMbps
                 && (machine == null
                         || (demand.acceleratorSlots() <= freeSlots[machine]
-                                && demand.memoryMib() <= freeMemoryMib[machine]));
+                                && demand.memoryMib() <= freeMemoryMib[machine]
+                                && deviceLoads.get(machine).hasRoom(demand.acceleratorSlots())));
     }
 
     /** Returns what is free, which is negative after an overcommit. */
@@ -57,6 +62,18 @@ public final class SiteUsage {
         return machine == null
                 ? new Resources(0, 0, freeUplinkMbps)
                 : new Resources(freeSlots[machine], freeMemoryMib[machine], freeUplinkMbps);
+    }
+
+    /** Only {@link #preload} and the caller change it, since a release must name the devices that were taken. */
+    public DeviceLoad getDeviceLoad(int machine) {
+        return deviceLoads.get(machine);
+    }
+
+    /** Allocates for good, on the devices that the site will choose. */
+    public void preload(int machine, Resources amount) {
+        allocate(machine, amount);
+        DeviceLoad load = getDeviceLoad(machine);
+        load.addSlots(load.chooseDevices(amount.acceleratorSlots()), amount.acceleratorSlots());
     }
 
     public void allocate(@Nullable Integer machine, Resources amount) {

@@ -2,6 +2,7 @@ package io.edgebid.lab.simulation;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.TaskExecutor;
@@ -27,6 +28,7 @@ public final class ProcessModel {
     private long minStopNanos;
     private long maxStopNanos;
     private List<String> models = List.of();
+    private List<ModelServerLimits> modelServers = List.of();
     private boolean runsProcesses;
     private FaultInjector faults = (_, _) -> Fault.NONE;
     private Predicate<TaskSpec> isSourceOffline = _ -> false;
@@ -53,6 +55,11 @@ public final class ProcessModel {
 
     public void setModels(List<String> models) {
         this.models = models;
+    }
+
+    /** Makes the node report these models as servers, which concerns only admission. */
+    public void setModelServers(List<ModelServerLimits> modelServers) {
+        this.modelServers = modelServers;
     }
 
     /** Makes the node report a process executor, so that its site's tasks are never given to a node without one. */
@@ -105,6 +112,11 @@ public final class ProcessModel {
             @Override
             public List<String> listModels() {
                 return models;
+            }
+
+            @Override
+            public List<ModelServerLimits> listModelServers() {
+                return modelServers;
             }
 
             @Override

@@ -117,7 +117,8 @@ class DurabilityCheckTest extends CheckerFixture {
         for (String task : List.of("a", "b")) {
             record.addLedgerLine(
                     HOST,
-                    new LedgerLine(END_MS * 1000, 1, CapacityChange.Kind.HOLD, task, task, null, 0, 1, 1, 1, null));
+                    new LedgerLine(
+                            END_MS * 1000, 1, CapacityChange.Kind.HOLD, task, task, null, 0, 1, 1, 1, null, null));
         }
         assertBrokenRules(Rule.LEDGER_DIVERGENCE);
     }

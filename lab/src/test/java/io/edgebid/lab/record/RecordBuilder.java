@@ -257,7 +257,8 @@ public final class RecordBuilder {
                         amount.acceleratorSlots(),
                         amount.memoryMib(),
                         amount.uplinkMbps(),
-                        cause));
+                        cause,
+                        null));
     }
 
     public RecordBuilder addLedgerLine(String site, LedgerLine line) {

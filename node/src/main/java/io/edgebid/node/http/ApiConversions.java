@@ -150,6 +150,7 @@ public final class ApiConversions {
                 state,
                 assigned ? task.getSite() : null,
                 assigned ? task.getMachine() : null,
+                emptyToNull(task.getDeviceIdsList()),
                 task.getFencingToken(),
                 task.getReady(),
                 emptyToNull(task.getNotReadyReason()),

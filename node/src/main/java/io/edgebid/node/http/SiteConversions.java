@@ -67,7 +67,14 @@ public final class SiteConversions {
                     view.getFreeMemoryMib(),
                     view.getQuarantined(),
                     ApiConversions.emptyToNull(view.getQuarantinedSlotsList()),
-                    ApiConversions.emptyToNull(view.getQuarantineReason())));
+                    ApiConversions.emptyToNull(view.getQuarantineReason()),
+                    ApiConversions.emptyToNull(view.getDevicesList().stream()
+                            .map(device -> new MachineListing.Device(
+                                    device.getId(),
+                                    device.getSlotCount(),
+                                    device.getFreeSlotCount(),
+                                    device.getQuarantined()))
+                            .toList())));
         }
         return new MachineListing(machines);
     }

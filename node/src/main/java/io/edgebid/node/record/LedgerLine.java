@@ -3,6 +3,7 @@ package io.edgebid.node.record;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.proto.MoveCause;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the reservation, as a string because 64 bits do not fit a JSON number
  * @param machine null for forwarding uplink
+ * @param devices null unless the machine lists its devices and the task has slots
  */
 public record LedgerLine(
         long timeUs,
@@ -22,7 +24,12 @@ public record LedgerLine(
         long acceleratorSlots,
         long memoryMib,
         long uplinkMbps,
-        @Nullable Cause cause) {
+        @Nullable Cause cause,
+        @Nullable List<String> devices) {
+    public List<String> listDevices() {
+        return devices == null ? List.of() : devices;
+    }
+
     /** Why the task got this reservation. The constants are those of {@link MoveCause}. */
     public enum Cause {
         SUBMISSION,

@@ -1,6 +1,7 @@
 package io.edgebid.node.record;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.edgebid.api.json.Json;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class LineFormatter {
         appendKey("memory_mib").append(line.memoryMib());
         appendKey("uplink_mbps").append(line.uplinkMbps());
         appendConstant("cause", line.cause());
+        if (line.devices() != null) {
+            appendKey("devices").append(Json.toText(line.devices()));
+        }
         return endLine();
     }
 

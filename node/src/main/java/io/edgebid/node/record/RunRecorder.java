@@ -99,7 +99,8 @@ public final class RunRecorder implements NodeObserver {
                 change.resources().acceleratorSlots(),
                 change.resources().memoryMib(),
                 change.resources().uplinkMbps(),
-                LedgerLine.Cause.of(change.cause())));
+                LedgerLine.Cause.of(change.cause()),
+                change.deviceIds().isEmpty() ? null : change.deviceIds()));
     }
 
     @Override

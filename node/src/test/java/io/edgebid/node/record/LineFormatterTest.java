@@ -28,8 +28,20 @@ class LineFormatterTest {
     @Test
     void formatsLedgerChangesAsTheMapperDoes() {
         for (LedgerLine line : List.of(
-                new LedgerLine(1, 2, Kind.HOLD, "-3", TASK_ID, "origin", 4, 5, 6, 7, LedgerLine.Cause.MAKE_ROOM),
-                new LedgerLine(1, 2, Kind.RELEASE, "3", "", null, null, 0, 0, 7, null))) {
+                new LedgerLine(
+                        1,
+                        2,
+                        Kind.HOLD,
+                        "-3",
+                        TASK_ID,
+                        "origin",
+                        4,
+                        5,
+                        6,
+                        7,
+                        LedgerLine.Cause.MAKE_ROOM,
+                        List.of("0", "1")),
+                new LedgerLine(1, 2, Kind.RELEASE, "3", "", null, null, 0, 0, 7, null, null))) {
             assertThat(formatter.formatLedgerChange(line)).isEqualTo(Json.toText(line) + "\n");
         }
     }

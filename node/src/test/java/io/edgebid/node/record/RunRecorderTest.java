@@ -12,6 +12,7 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.node.platform.ManualEventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,7 +67,8 @@ class RunRecorderTest {
                         "t",
                         null,
                         new Resources(0, 0, 6),
-                        MoveCause.MOVE_CAUSE_OFFLOAD),
+                        MoveCause.MOVE_CAUSE_OFFLOAD,
+                        List.of()),
                 0);
 
         assertThat(directory.resolve("replicas/host/2.77.jsonl")).hasContent("""

@@ -5,6 +5,7 @@ import static io.edgebid.lab.simulation.random.Draws.drawElement;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.DeviceView;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SubmitTask;
@@ -114,13 +115,23 @@ final class HealthPhase {
             boolean hasRoom = IntStream.range(0, machines.size())
                     .anyMatch(index -> defects.isSound(site, index)
                             && !machines.get(index).getDraining()
-                            && machines.get(index).getFreeAcceleratorSlots() >= spec.getAcceleratorSlots()
+                            && computeMaxTaskSlots(machines.get(index)) >= spec.getAcceleratorSlots()
                             && machines.get(index).getFreeMemoryMib() >= spec.getMemoryMib());
             if (hasRoom && (site.equals(task.getSite()) || wouldPlace(origin, spec, site))) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static long computeMaxTaskSlots(MachineView machine) {
+        long onWholeDevices = 0;
+        long onOneDevice = machine.getDevicesCount() == 0 ? Long.MAX_VALUE : 0;
+        for (DeviceView device : machine.getDevicesList()) {
+            onWholeDevices += device.getFreeSlotCount() == device.getSlotCount() ? device.getSlotCount() : 0;
+            onOneDevice = Math.max(onOneDevice, device.getFreeSlotCount());
+        }
+        return Math.min(machine.getFreeAcceleratorSlots(), Math.max(onOneDevice, onWholeDevices));
     }
 
     private boolean wouldPlace(String origin, TaskSpec spec, String site) {

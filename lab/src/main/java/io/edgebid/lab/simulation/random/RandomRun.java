@@ -54,6 +54,9 @@ public record RandomRun(
     /** In the other seeds tasks report no periodic checkpoint, as in a benchmark. */
     private static final int CHECKPOINT_PERIOD = 2;
 
+    /** In these seeds most sites list their devices. */
+    private static final int DEVICE_PERIOD = 5;
+
     /** Periodic snapshots, both kinds close together, and hardly any. */
     private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
             new SnapshotInterval(20, SnapshotInterval.DEFAULT.minBytes()),
@@ -82,7 +85,8 @@ public record RandomRun(
     private static RandomRun runSeed(long seed, @Nullable Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         int durationMs = drawElement(random, List.of(3000, 8000, 15_000, 30_000));
-        Scenario scenario = RandomScenario.generateScenario(random.split(), durationMs);
+        boolean hasDevices = seed % DEVICE_PERIOD == 0;
+        Scenario scenario = RandomScenario.generateScenario(random.split(), durationMs, hasDevices);
         SimulationSettings settings = drawSettings(random);
         SimulatedCity city = new SimulatedCity(scenario.city(), settings);
         if (trace != null) {
@@ -103,7 +107,8 @@ public record RandomRun(
                     city.addListener(coverage);
                     faults.start(Timing.fromMillis(durationMs));
                     if (random.nextInt(4) == 0) {
-                        scheduleRedeclarations(city, scenario.city(), random.split(), Timing.fromMillis(durationMs));
+                        scheduleRedeclarations(
+                                city, scenario.city(), random.split(), Timing.fromMillis(durationMs), hasDevices);
                     }
                 });
         SettlingCheck settling = new SettlingCheck(city, maxStopNanos);
@@ -166,7 +171,7 @@ public record RandomRun(
 
     /** Changes the capacity of about half of the sites, within the next {@code durationNanos}. */
     private static void scheduleRedeclarations(
-            SimulatedCity simulation, City city, RandomGenerator random, long durationNanos) {
+            SimulatedCity simulation, City city, RandomGenerator random, long durationNanos, boolean hasDevices) {
         long maxReloadDelayNanos = Timing.fromMillis(drawLogUniform(random, 1, 2000));
         for (CitySite site : city.sites()) {
             if (random.nextBoolean()) {
@@ -175,7 +180,7 @@ public record RandomRun(
                         .schedule(
                                 random.nextLong(durationNanos - maxReloadDelayNanos),
                                 () -> simulation.redeclareSite(
-                                        RandomScenario.redrawCapacity(random, site),
+                                        RandomScenario.redrawCapacity(random, site, hasDevices),
                                         () -> random.nextLong(maxReloadDelayNanos)));
             }
         }

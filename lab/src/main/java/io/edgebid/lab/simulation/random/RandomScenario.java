@@ -5,6 +5,7 @@ import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.TaskKind;
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CityLink;
@@ -19,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class RandomScenario {
     static final int MAX_COOLDOWN_S = 4;
 
     private final RandomGenerator random;
+    private final boolean hasDevices;
     /** Each is on in only some runs, so that the others keep contending for the whole capacity. */
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
 
@@ -43,7 +46,8 @@ final class RandomScenario {
         RECALLS
     }
 
-    private RandomScenario(RandomGenerator random) {
+    private RandomScenario(RandomGenerator random, boolean hasDevices) {
+        this.hasDevices = hasDevices;
         this.random = random;
         for (Feature feature : Feature.values()) {
             if (random.nextInt(5) < 2) {
@@ -53,8 +57,8 @@ final class RandomScenario {
     }
 
     /** The last event is a {@code heal} at {@code durationMs}. */
-    static Scenario generateScenario(RandomGenerator random, double durationMs) {
-        RandomScenario generator = new RandomScenario(random);
+    static Scenario generateScenario(RandomGenerator random, double durationMs, boolean hasDevices) {
+        RandomScenario generator = new RandomScenario(random, hasDevices);
         City city = generator.generateCity();
         city.sites().forEach(generator::addPreload);
         generator.addRequests(durationMs);
@@ -63,18 +67,32 @@ final class RandomScenario {
     }
 
     /** Returns {@code site} with new capacities, each of which may be higher or lower. */
-    static CitySite redrawCapacity(RandomGenerator random, CitySite site) {
+    static CitySite redrawCapacity(RandomGenerator random, CitySite site, boolean hasDevices) {
         return drawSite(
                         random,
                         site.id(),
                         site.district(),
-                        site.machines().getFirst().count())
+                        site.machines().getFirst().count(),
+                        hasDevices)
                 .withPolicy(site.toPolicy());
     }
 
-    private static CitySite drawSite(RandomGenerator random, String id, @Nullable String district, int machineCount) {
+    private static CitySite drawSite(
+            RandomGenerator random, String id, @Nullable String district, int machineCount, boolean hasDevices) {
         MachineGroup machines = new MachineGroup(machineCount, random.nextInt(1, 5), 1024 * random.nextInt(2, 9));
+        if (hasDevices && random.nextInt(4) > 0) {
+            List<Device> devices = drawDevices(random);
+            machines = new MachineGroup(machineCount, Device.sumSlots(devices), machines.memoryMib(), devices);
+        }
         return CitySite.of(id, district, drawElement(random, List.of(60, 150, 1000)), List.of(machines));
+    }
+
+    /** Two lists of one site share some ids, which may differ in position and size. */
+    private static List<Device> drawDevices(RandomGenerator random) {
+        int firstId = random.nextInt(2);
+        return IntStream.range(firstId, firstId + random.nextInt(1, 4))
+                .mapToObj(id -> new Device("gpu-" + id, drawElement(random, List.of(1, 2, 2, 3))))
+                .toList();
     }
 
     private City generateCity() {
@@ -86,7 +104,7 @@ final class RandomScenario {
                 double rttMs = Math.rint(drawLogUniform(random, 2, 120));
                 links.add(new CityLink(other.id(), id, rttMs, rttMs * random.nextInt(3) / 8));
             }
-            sites.add(drawSite(random, id, "district-" + random.nextInt(3), random.nextInt(3, 6))
+            sites.add(drawSite(random, id, "district-" + random.nextInt(3), random.nextInt(3, 6), hasDevices)
                     .withPolicy(drawPolicy()));
         }
         return new City("random", sites, links);
@@ -119,7 +137,7 @@ final class RandomScenario {
             Submit task = generateTask(null, site);
             int machine = usage.findFirstFit(task.getResources());
             if (machine != SiteUsage.NO_MACHINE) {
-                usage.allocate(machine, task.getResources());
+                usage.preload(machine, task.getResources());
                 addTask(task);
             }
         }
@@ -180,7 +198,7 @@ final class RandomScenario {
                 origin.id(),
                 random.nextBoolean() ? TaskKind.CAMERA : TaskKind.CHAT,
                 "model-" + random.nextInt(2),
-                drawElement(random, List.of(1, 1, 1, 2)),
+                drawElement(random, hasDevices ? List.of(1, 1, 2, 3) : List.of(1, 1, 1, 2)),
                 512 * random.nextInt(1, 5),
                 5 * random.nextInt(4),
                 drawElement(random, List.of(15, 50, 200, 200)),

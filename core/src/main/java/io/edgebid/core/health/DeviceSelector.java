@@ -1,0 +1,242 @@
+package io.edgebid.core.health;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.DeviceUsage;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.FailureHistory;
+import io.edgebid.core.proto.FailureLocation;
+import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.TaskSpec;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admission inside one machine: a task's slots are on one device or on whole devices, a model server has at most
+ * {@code max_tasks}, and its weights fit in memory. None of it applies to a one-task command on a machine without a list.
+ */
+public final class DeviceSelector {
+    /** Of two machines that decline a task, the one with the later reason came closer to taking it. */
+    private static final List<DeclineReason> REASON_ORDER = List.of(
+            DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS,
+            DeclineReason.DECLINE_REASON_MEMORY,
+            DeclineReason.DECLINE_REASON_TASK_LIMIT,
+            DeclineReason.DECLINE_REASON_HELD);
+
+    private final LeaderContext context;
+    private final WorkerLeases workers;
+    private final Capacity capacity;
+
+    DeviceSelector(LeaderContext context, WorkerLeases workers) {
+        this.context = context;
+        this.workers = workers;
+        this.capacity = context.getLedger().getCapacity();
+    }
+
+    /** Puts the reservation on a machine that has admitted it, and on the devices that are best for it there. */
+    public Reservation.Builder assignMachine(Reservation.Builder reservation, int machine, FailureHistory failures) {
+        reservation.setMachine(machine).clearDeviceIds().clearWeightsMib();
+        if (isConstrained(machine, reservation.getSpec())) {
+            Candidate candidate = createCandidate(machine, reservation.getSpec());
+            candidate.assignDevices(reservation, requireNonNull(candidate.chooseDevices(failures, null)));
+        }
+        return reservation;
+    }
+
+    /**
+     * Admits a reservation to its machine again before an execution: the list or the server may have changed, and a
+     * task that has failed gets another device if it can. Returns false, and changes nothing, if it no longer fits.
+     */
+    public boolean reassignDevices(Reservation.Builder reservation) {
+        int machine = reservation.getMachine();
+        TaskSpec spec = reservation.getSpec();
+        if (!isConstrained(machine, spec)) {
+            if (reservation.getDeviceIdsCount() > 0) {
+                reservation.setId(context.generateId());
+            }
+            reservation.clearDeviceIds().clearWeightsMib();
+            return true;
+        }
+        Reservation stored =
+                requireNonNull(context.getLedger().getReservations().findByHoldId(reservation.getHoldId()));
+        // A move inside the site has released its hold, and is not stored yet.
+        boolean moving = stored.getMachine() != machine;
+        Candidate candidate = moving ? createCandidate(machine, spec) : createCandidateWithout(stored);
+        List<String> current = List.copyOf(reservation.getDeviceIdsList());
+        boolean fitsCurrent = candidate.usage.hasRoomFor(reservation) && candidate.fitsServer(current);
+        // Before its first execution there, it may be prepared on those devices.
+        List<String> chosen = fitsCurrent && (moving || reservation.getStartCount() == 0)
+                ? current
+                : candidate.chooseDevices(reservation.getFailures(), fitsCurrent ? current : null);
+        if (chosen == null) {
+            return false;
+        }
+        if (!chosen.equals(current)) {
+            reservation.setId(context.generateId());
+        }
+        candidate.assignDevices(reservation, chosen);
+        return true;
+    }
+
+    /** Returns the weights that the task adds to the machine's memory on these devices. */
+    int computeAddedWeightsMib(int machine, TaskSpec spec, List<String> deviceIds) {
+        return isConstrained(machine, spec) ? createCandidate(machine, spec).computeAddedWeightsMib(deviceIds) : 0;
+    }
+
+    /** Returns whether the model's server on these devices has {@code max_tasks}. */
+    boolean isServerFull(int machine, TaskSpec spec, List<String> deviceIds) {
+        return isConstrained(machine, spec) && createCandidate(machine, spec).isServerFull(deviceIds);
+    }
+
+    /** Returns whether a task that fits the machine's totals also fits its devices and servers. */
+    boolean fitsMachine(int machine, TaskSpec spec) {
+        return fitsMachine(machine, spec, List.of());
+    }
+
+    /** The same, without the devices that have one of the {@code excludedSlots}. */
+    boolean fitsMachine(int machine, TaskSpec spec, List<Integer> excludedSlots) {
+        return !isConstrained(machine, spec) || createCandidate(machine, spec).findDevices(excludedSlots) != null;
+    }
+
+    /** Corrects the reason of an admission for which the machines that fail {@link #fitsMachine} were ineligible. */
+    DeclineReason refineReason(DeclineReason reason, TaskSpec spec, IntPredicate isEligible) {
+        int rank = REASON_ORDER.indexOf(reason);
+        for (int machine = 0;
+                rank >= 0 && machine < context.getSite().machines().size();
+                machine++) {
+            if (isConstrained(machine, spec) && isEligible.test(machine)) {
+                rank = Math.max(rank, REASON_ORDER.indexOf(explainDecline(machine, spec)));
+            }
+        }
+        return rank < 0 ? reason : REASON_ORDER.get(rank);
+    }
+
+    private DeclineReason explainDecline(int machine, TaskSpec spec) {
+        Resources uncommitted = capacity.getUncommittedOnMachine(machine);
+        DeviceUsage usage = capacity.getCommittedDeviceUsage(machine);
+        Candidate candidate =
+                new Candidate(machine, spec, usage, uncommitted.memoryMib(), workers.findModelServer(machine, spec));
+        List<List<String>> choices = usage.listChoices(spec.getAcceleratorSlots(), _ -> true);
+        if (choices.isEmpty() || uncommitted.acceleratorSlots() < spec.getAcceleratorSlots()) {
+            return DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS;
+        }
+        if (choices.stream().anyMatch(candidate::fitsServer)) {
+            return DeclineReason.DECLINE_REASON_HELD;
+        }
+        return choices.stream().allMatch(candidate::isServerFull)
+                ? DeclineReason.DECLINE_REASON_TASK_LIMIT
+                : DeclineReason.DECLINE_REASON_MEMORY;
+    }
+
+    private boolean isConstrained(int machine, TaskSpec spec) {
+        return context.getSite().machines().get(machine).devices() != null
+                || workers.findModelServer(machine, spec) != null;
+    }
+
+    private Candidate createCandidate(int machine, TaskSpec spec) {
+        return new Candidate(
+                machine,
+                spec,
+                capacity.getDeviceUsage(machine),
+                capacity.getFreeOnMachine(machine).memoryMib(),
+                workers.findModelServer(machine, spec));
+    }
+
+    private Candidate createCandidateWithout(Reservation stored) {
+        int machine = stored.getMachine();
+        DeviceUsage usage = capacity.getDeviceUsage(machine);
+        DeviceUsage others = usage.subtractReservation(stored);
+        // Lowered memory does not concern a task that adds nothing to it.
+        long freeMemoryMib = Math.max(0, capacity.getFreeOnMachine(machine).memoryMib())
+                + stored.getSpec().getMemoryMib()
+                + (usage.getWeightsMib() - others.getWeightsMib());
+        return new Candidate(
+                machine, stored.getSpec(), others, freeMemoryMib, workers.findModelServer(machine, stored.getSpec()));
+    }
+
+    /** One task, and what one machine has free for it. */
+    private final class Candidate {
+        private final int machine;
+        private final TaskSpec spec;
+        private final DeviceUsage usage;
+        private final long freeMemoryMib;
+        private final @Nullable ModelServerLimits server;
+
+        Candidate(
+                int machine, TaskSpec spec, DeviceUsage usage, long freeMemoryMib, @Nullable ModelServerLimits server) {
+            this.machine = machine;
+            this.spec = spec;
+            this.usage = usage;
+            this.freeMemoryMib = freeMemoryMib;
+            this.server = server;
+        }
+
+        /** Takes a device on which the task has failed only if it must, and a quarantined one last of all. */
+        @Nullable
+        List<String> chooseDevices(FailureHistory failures, @Nullable List<String> current) {
+            List<Integer> quarantined = capacity.getHealth(machine).getQuarantinedSlotsList();
+            FailureLocation failed = FailureHistories.findLocation(failures, context.getSiteId(), machine);
+            List<Integer> avoided = failed == null
+                    ? quarantined
+                    : Stream.concat(quarantined.stream(), failed.getSlotsList().stream())
+                            .toList();
+            for (List<Integer> excludedSlots : List.of(avoided, quarantined, List.<Integer>of())) {
+                IntPredicate isUsable = excludeSlots(excludedSlots);
+                List<String> ids = current != null
+                                && current.stream().mapToInt(usage::findIndex).allMatch(isUsable)
+                        ? current
+                        : findDevices(excludedSlots);
+                if (ids != null) {
+                    return ids;
+                }
+            }
+            return null;
+        }
+
+        /** Prefers a server that has tasks, and then the tightest fit, which keeps whole devices free. */
+        @Nullable
+        List<String> findDevices(List<Integer> excludedSlots) {
+            return usage.listChoices(spec.getAcceleratorSlots(), excludeSlots(excludedSlots)).stream()
+                    .filter(this::fitsServer)
+                    .min(Comparator.comparing(ids -> countServerTasks(ids) == 0))
+                    .orElse(null);
+        }
+
+        void assignDevices(Reservation.Builder reservation, List<String> ids) {
+            reservation.clearDeviceIds().addAllDeviceIds(ids).clearWeightsMib();
+            if (server != null) {
+                reservation.setWeightsMib(server.getWeightsMib());
+            }
+        }
+
+        boolean fitsServer(List<String> ids) {
+            return !isServerFull(ids) && (long) spec.getMemoryMib() + computeAddedWeightsMib(ids) <= freeMemoryMib;
+        }
+
+        boolean isServerFull(List<String> ids) {
+            return server != null && countServerTasks(ids) >= server.getMaxTasks();
+        }
+
+        int computeAddedWeightsMib(List<String> ids) {
+            return server == null || countServerTasks(ids) > 0 ? 0 : server.getWeightsMib();
+        }
+
+        private int countServerTasks(List<String> ids) {
+            return server == null ? 0 : usage.countServerTasks(server, ids);
+        }
+
+        private IntPredicate excludeSlots(List<Integer> slots) {
+            Machine declared = context.getSite().machines().get(machine);
+            return index -> !declared.hasAnySlot(index, slots);
+        }
+    }
+}

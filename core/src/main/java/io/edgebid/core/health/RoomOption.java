@@ -1,0 +1,19 @@
+package io.edgebid.core.health;
+
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.proto.Reservation;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A machine, or devices of it, on which a task fits once {@code room} has grown to its size.
+ *
+ * @param deviceIds where slots must be freed, or empty if that does not matter
+ */
+public record RoomOption(int machine, List<String> deviceIds, Resources room) {
+    /** Returns whether {@code room} grows when the reservation ends. */
+    public boolean isUsedBy(Reservation reservation) {
+        return reservation.getMachine() == machine
+                && (deviceIds.isEmpty() || !Collections.disjoint(deviceIds, reservation.getDeviceIdsList()));
+    }
+}
