@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor.Execution;
@@ -19,6 +20,7 @@ import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ class ProcessExecutorTest {
     @TempDir
     Path directory;
 
+    private final List<DeviceSlots> devices = new ArrayList<>();
     private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     private final NettyEventLoop loop = new NettyEventLoop(fatalError::complete);
     private final List<ProcessHandle> earlierProcesses =
@@ -81,6 +84,21 @@ class ProcessExecutorTest {
         assertThat(Files.readAllLines(directory.resolve("environment")))
                 .contains("DEVICES=0,1")
                 .allMatch(line -> line.matches("(DEVICES|PATH|PWD|SHLVL|_)=.*"));
+    }
+
+    @Test
+    void passesTheIdsOfItsDevices() throws Exception {
+        createExecutor("cat > input; echo $EDGEBID_DEVICES {devices} > ids; echo edgebid:completed; sleep 600");
+        devices.add(DeviceSlots.newBuilder().setId("1").setSlotCount(1).build());
+        devices.add(DeviceSlots.newBuilder()
+                .setId("MIG-5c89")
+                .setFirstSlot(2)
+                .setSlotCount(1)
+                .build());
+
+        assertThat(new Task(2, LONG_LEASE).waitUntilEnded().slots()).containsExactly(0, 2);
+        assertThat(directory.resolve("ids")).hasContent("1,MIG-5c89 1,MIG-5c89");
+        assertThat(directory.resolve("input")).content().contains("\"devices\":[\"1\",\"MIG-5c89\"]");
     }
 
     @Test
@@ -294,6 +312,7 @@ class ProcessExecutorTest {
                             .setAcceleratorSlots(slotCount)
                             .setParameters(PARAMETERS))
                     .setMachineSlotCount(3)
+                    .addAllDevices(devices)
                     .setFencingToken(10_001)
                     .setCheckpoint(Checkpoint.newBuilder().setState(ByteString.copyFromUtf8(state)))
                     .build();
