@@ -1,5 +1,6 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param failingTaskCount this origin's tasks that have not been ready since an execution failed
  * @param unreachableTaskCount this origin's tasks whose host it cannot reach
  * @param delayedMoveCount acknowledged moves that a fault is delaying
+ * @param onOriginUnreachable the default of the tasks submitted here; null from a node before release 0.4.0
  */
 public record SiteStatus(
         String id,
@@ -35,7 +37,10 @@ public record SiteStatus(
         boolean draining,
         List<Integer> drainingMachines,
         @Nullable String district,
-        Map<String, Double> policy) {
+        Map<String, Double> policy,
+
+        @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
+        OnOriginUnreachable onOriginUnreachable) {
     /** An amount of each resource. */
     public record Amounts(long acceleratorSlots, long memoryMib, long uplinkMbps) {}
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param failureCount its consecutive failed executions, at any site
  * @param checkpointError why its latest checkpoint was not stored
  * @param kind null for a kind of a later release
+ * @param onOriginUnreachable null from a node before release 0.4.0
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 public record TaskStatus(
@@ -48,4 +49,7 @@ public record TaskStatus(
         double durationS,
         int priority,
         int forwardingMbps,
-        @Nullable List<String> allowedDistricts) {}
+        @Nullable List<String> allowedDistricts,
+
+        @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
+        OnOriginUnreachable onOriginUnreachable) {}

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowedDistricts the only districts in which the task may ever run
  * @param host start at this site, or refuse
  * @param parameters opaque text that only the task's process reads
+ * @param onOriginUnreachable null for the origin's default
  */
 public record TaskSubmission(
         String id,
@@ -28,7 +29,8 @@ public record TaskSubmission(
         @Nullable Integer machine,
         @Nullable List<String> allowedDistricts,
         @Nullable String host,
-        @Nullable String parameters) {
+        @Nullable String parameters,
+        @Nullable OnOriginUnreachable onOriginUnreachable) {
     public static final int DEFAULT_PRIORITY = 5;
     private static final int MAX_DISTRICT_COUNT = 32;
 

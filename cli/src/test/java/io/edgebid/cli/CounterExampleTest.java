@@ -160,7 +160,21 @@ class CounterExampleTest {
 
     private PlacementAnswer submitTask(String id, String model) {
         return origin.submitTask(new TaskSubmission(
-                        id, TaskKind.CAMERA, model, 1, 64, 1, 1000, 3600, null, null, null, null, null, consumerUrl))
+                        id,
+                        TaskKind.CAMERA,
+                        model,
+                        1,
+                        64,
+                        1,
+                        1000,
+                        3600,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        consumerUrl,
+                        null))
                 .join();
     }
 

@@ -40,7 +40,8 @@ class PlanningCommandsTest {
             7,
             1,
             List.of("b"),
-            new Location("b", 2));
+            new Location("b", 2),
+            null);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

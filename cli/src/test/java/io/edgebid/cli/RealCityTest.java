@@ -217,7 +217,21 @@ class RealCityTest {
 
     private static WorkloadEvent.Submit createPreload(String site, int index) {
         return new WorkloadEvent.Submit(
-                null, site + index, site, TaskKind.CAMERA, "model", 1, 512, 2, 1_000, 3_600, null, null, null, null);
+                null,
+                site + index,
+                site,
+                TaskKind.CAMERA,
+                "model",
+                1,
+                512,
+                2,
+                1_000,
+                3_600,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     private void writeScenario(List<String> siteIds, List<WorkloadEvent> timedEvents) {

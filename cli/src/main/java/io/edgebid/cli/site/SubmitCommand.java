@@ -2,6 +2,7 @@ package io.edgebid.cli.site;
 
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DryRunAnswer;
+import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.cli.output.ExitCodes;
@@ -84,6 +85,13 @@ public final class SubmitCommand extends IdempotentCommand {
             description = "The only districts in which it may ever run. Default: all.")
     private @Nullable List<String> allowedDistricts;
 
+    @Option(
+            names = "--on-origin-unreachable",
+            paramLabel = "continue|return",
+            description =
+                    "Whether it keeps running at a host that cannot reach this site, or restarts here. Default: the site's.")
+    private @Nullable OnOriginUnreachable onOriginUnreachable;
+
     @Option(names = "--dry-run", description = "Show where the task fits, and why not elsewhere. Changes nothing.")
     private boolean dryRun;
 
@@ -108,7 +116,8 @@ public final class SubmitCommand extends IdempotentCommand {
                 machine,
                 allowedDistricts,
                 host,
-                parameters);
+                parameters,
+                onOriginUnreachable);
         if (dryRun) {
             DryRunAnswer answer = connectToSite(transport).dryRunTask(task).join();
             printResult(answer, DryRunFormatter::formatAnswer);

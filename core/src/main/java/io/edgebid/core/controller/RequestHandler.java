@@ -16,6 +16,7 @@ import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.ShedPlan;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
@@ -125,7 +126,7 @@ final class RequestHandler {
         if (error != null) {
             requests.answer(open, error);
         } else {
-            components.moves.submit(markExecutor(request.getSubmit()), open, firstSentNanos);
+            components.moves.submit(applySiteSettings(request.getSubmit()), open, firstSentNanos);
         }
     }
 
@@ -135,16 +136,19 @@ final class RequestHandler {
         return error != null
                 ? error
                 : ClientReply.newBuilder()
-                        .setAnswer(dryRun.predictAnswer(markExecutor(submission)))
+                        .setAnswer(dryRun.predictAnswer(applySiteSettings(submission)))
                         .build();
     }
 
-    private SubmitTask markExecutor(SubmitTask submission) {
-        return components.workers.runsProcesses()
-                ? submission.toBuilder()
-                        .setSpec(submission.getSpec().toBuilder().setProcessRequired(true))
-                        .build()
-                : submission;
+    private SubmitTask applySiteSettings(SubmitTask submission) {
+        TaskSpec.Builder spec = submission.getSpec().toBuilder().clearOriginLeaseRequired();
+        if (components.workers.runsProcesses()) {
+            spec.setProcessRequired(true);
+        }
+        if (context.getSite().requiresOriginLease(submission.getSpec())) {
+            spec.setOriginLeaseRequired(true);
+        }
+        return submission.toBuilder().setSpec(spec).build();
     }
 
     private @Nullable ClientReply findSubmissionError(SubmitTask submission) {

@@ -17,6 +17,11 @@ final class RequestValidation {
                 return "allowed_districts must name districts of this city, got " + district;
             }
         }
+        if (context.getSite().requiresOriginLease(submission.getSpec())
+                && !context.getLedger().hasFormat(4)) {
+            return "on_origin_unreachable must be continue until every voter of site " + context.getSiteId()
+                    + " has release 0.4.0, got return";
+        }
         String host = submission.hasHost() ? submission.getHost() : context.getSiteId();
         if (!directory.containsSite(host)) {
             return "host must be a site of this city, got " + host;

@@ -87,6 +87,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setId(context.getSiteId())
                         .setDistrict(context.getSite().district())
                         .putAllPolicy(describePolicy(context.getSite().policy()))
+                        .setOriginLeaseRequired(context.getSite().policy().requiresOriginLease())
                         .setLeader(context.getNode().index())
                         .addAllVoters(quorum.getVoters())
                         .setFailureTolerance(quorum.getFailureTolerance())

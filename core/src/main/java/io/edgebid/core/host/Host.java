@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
@@ -81,7 +82,7 @@ public final class Host {
                     .setSpec(reservation.getSpec().toBuilder().setParameters(confirm.getParameters()))
                     .setEpoch(confirm.getEpoch())
                     .setStartCount(0)
-                    .setGenerationId(confirm.getLease().getLease().getGenerationId())
+                    .setGenerationId(SiteLeaseHolder.getCoveringId(confirm))
                     .setCheckpoint(confirm.getCheckpoint()));
         } else {
             supervisor.reportStatus(reservation);

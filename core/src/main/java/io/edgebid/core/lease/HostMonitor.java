@@ -42,6 +42,7 @@ final class HostMonitor {
     private final Map<String, Testimony> testimonies = new HashMap<>();
     private long heardNanos;
     private long grantNanos;
+    private long originLeaseGrantNanos;
     private long queryNanos = Timing.NEVER;
 
     HostMonitor(LeaderContext context, Peer host) {
@@ -49,6 +50,7 @@ final class HostMonitor {
         this.host = host;
         this.heardNanos = context.getStartNanos();
         this.grantNanos = context.getStartNanos();
+        this.originLeaseGrantNanos = context.getStartNanos();
     }
 
     void recordContact() {
@@ -59,6 +61,24 @@ final class HostMonitor {
     LeaderTime recordGrant() {
         grantNanos = Math.max(grantNanos, host.getReceiptNanos());
         return host.getLatestTime();
+    }
+
+    /**
+     * Returns whether the grant that was just recorded may renew the origin lease too, and if so counts it. A host that is
+     * heard but hears nothing would otherwise keep that lease from ending.
+     */
+    boolean tryGrantOriginLease() {
+        if (getLinkSilence() >= ORIGIN_SILENCE) {
+            return false;
+        }
+        originLeaseGrantNanos = grantNanos;
+        return true;
+    }
+
+    /** Returns whether the host is silent, and no grant of an origin lease can be in force. */
+    boolean isOriginLeaseOver() {
+        return getLinkSilence() >= ORIGIN_SILENCE
+                && context.getAge(originLeaseGrantNanos) > Timing.addDrift(Timing.SITE_LEASE);
     }
 
     void recordReply(String witness, WitnessReply reply) {

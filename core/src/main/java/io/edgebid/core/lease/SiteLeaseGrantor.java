@@ -1,5 +1,7 @@
 package io.edgebid.core.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
@@ -7,6 +9,7 @@ import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WitnessReply;
 import io.edgebid.core.proto.WitnessRequest;
@@ -32,6 +35,9 @@ public final class SiteLeaseGrantor {
 
         /** The host runs none of this origin's tasks, and never will again under this generation. */
         void onLeaseOver(String host);
+
+        /** The host's origin lease is over, so some of its placements may have {@linkplain SiteLeaseGrantor#hasLostOriginLease lost it}. */
+        void onOriginLeaseOver(String host);
     }
 
     private final LeaderContext context;
@@ -84,6 +90,24 @@ public final class SiteLeaseGrantor {
         }
     }
 
+    /** Makes sure that an origin lease covers a task about to be placed at the host, and returns its id. */
+    public long openOriginLease(String host) {
+        Generation generation = requireNonNull(context.getLedger().findGrantedGeneration(host));
+        if (generation.getOriginLeaseId() == 0) {
+            generation = writeGeneration(generation.toBuilder().setOriginLeaseId(context.generateId()));
+        }
+        return generation.getOriginLeaseId();
+    }
+
+    /** Returns whether the placement ran under an origin lease that is over for good. */
+    public boolean hasLostOriginLease(Placement placement) {
+        if (placement.getOriginLeaseId() == 0) {
+            return false;
+        }
+        Generation generation = context.getLedger().findGrantedGeneration(placement.getSite());
+        return generation != null && generation.getOriginLeaseId() != placement.getOriginLeaseId();
+    }
+
     /** Returns a grant to send with the current output, or null if the host has no generation in force. */
     public @Nullable LeaseGrant createGrant(String host) {
         Generation generation = context.getLedger().findGrantedGeneration(host);
@@ -91,9 +115,14 @@ public final class SiteLeaseGrantor {
             return null;
         }
         context.requireLeadership();
+        HostMonitor monitor = getMonitor(host);
         return LeaseGrant.newBuilder()
                 .setLease(toLeaseId(generation))
-                .setStart(getMonitor(host).recordGrant())
+                .setStart(monitor.recordGrant())
+                .setOriginLeaseId(
+                        generation.getOriginLeaseId() != 0 && monitor.tryGrantOriginLease()
+                                ? generation.getOriginLeaseId()
+                                : 0)
                 .addAllWitnesses(generation.getWitnessesList())
                 .setWitnessVersion(generation.getWitnessVersion())
                 .build();
@@ -142,6 +171,7 @@ public final class SiteLeaseGrantor {
     public void tick(Listener listener) {
         hostsAwaitingRenewal.forEach(this::sendGrant);
         hostsAwaitingRenewal.clear();
+        endOriginLeases(listener);
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
             String host = generation.getSite();
             HostMonitor monitor = getMonitor(host);
@@ -175,6 +205,16 @@ public final class SiteLeaseGrantor {
                 generation.getPreviousWitnessesList().stream().filter(isOther).forEach(changed::addPreviousWitnesses);
             }
             writeGeneration(changed);
+        }
+    }
+
+    /** No witness renews an origin lease, so an origin that is cut off can end it alone. */
+    private void endOriginLeases(Listener listener) {
+        for (Generation listed : context.getLedger().listGrantedGenerations()) {
+            if (listed.getOriginLeaseId() != 0 && getMonitor(listed.getSite()).isOriginLeaseOver()) {
+                writeGeneration(listed.toBuilder().clearOriginLeaseId());
+                listener.onOriginLeaseOver(listed.getSite());
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LeaseId;
@@ -19,7 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** A host's side of the site leases: renews each with its origin or, failing that, with most of its witnesses. */
+/**
+ * A host's side of the site leases: renews each with its origin or, failing that, with most of its witnesses. A grant
+ * from the origin also renews the origin lease that it names.
+ */
 public final class SiteLeaseHolder {
     private static final long RENEWAL_AGE = Timing.fromMillis(1000);
     private static final long WITNESS_AGE = Timing.fromMillis(1500);
@@ -37,6 +41,9 @@ public final class SiteLeaseHolder {
         long requestNanos = Timing.NEVER;
         /** When this leader last changed the stored generation. */
         long storedNanos = Timing.NEVER;
+
+        long originLeaseId;
+        long originLeaseStartNanos = Timing.NEVER;
     }
 
     private final LeaderContext context;
@@ -46,6 +53,13 @@ public final class SiteLeaseHolder {
         this.context = context;
     }
 
+    /** Returns the id of the generation or the origin lease under which the confirmed task runs. */
+    public static long getCoveringId(Confirm confirm) {
+        return confirm.getOriginLeaseId() != 0
+                ? confirm.getOriginLeaseId()
+                : confirm.getLease().getLease().getGenerationId();
+    }
+
     public LeaseId getLeaseId(ReservationOrBuilder reservation) {
         return createLeaseId(reservation.getOrigin(), reservation.getGenerationId());
     }
@@ -53,6 +67,9 @@ public final class SiteLeaseHolder {
     /** Returns when the lease ends on this leader's clock. */
     public long getExpiryNanos(LeaseId lease) {
         Renewal renewal = getRenewal(lease.getOrigin());
+        if (renewal.originLeaseId != 0 && renewal.originLeaseId == lease.getGenerationId()) {
+            return renewal.originLeaseStartNanos + Timing.SITE_LEASE;
+        }
         return renewal.generationId == lease.getGenerationId() ? renewal.startNanos + Timing.SITE_LEASE : Timing.NEVER;
     }
 
@@ -77,6 +94,7 @@ public final class SiteLeaseHolder {
             renewal.witnessStartNanos.clear();
         }
         long startNanos = grant.getStart().getNanos();
+        boolean originLeaseUrgent = fromOrigin && renewOriginLease(renewal, grant.getOriginLeaseId(), startNanos);
         if (!fromOrigin) {
             renewal.witnessStartNanos.merge(grantor, startNanos, Math::max);
             startNanos = Majority.findLatestTime(
@@ -84,13 +102,24 @@ public final class SiteLeaseHolder {
                     witness -> renewal.witnessStartNanos.getOrDefault(witness, Timing.NEVER));
         }
         if (startNanos <= renewal.startNanos) {
-            return false;
+            return originLeaseUrgent;
         }
         boolean urgent = context.getAge(renewal.startNanos) > URGENT_AGE;
         if (urgent) {
             renewal.requestNanos = startNanos;
         }
         renewal.startNanos = startNanos;
+        return urgent || originLeaseUrgent;
+    }
+
+    /** Returns whether the origin lease is new, or was close to its end or past it. */
+    private boolean renewOriginLease(Renewal renewal, long id, long startNanos) {
+        if (id == 0 || startNanos <= renewal.originLeaseStartNanos) {
+            return false;
+        }
+        boolean urgent = id != renewal.originLeaseId || context.getAge(renewal.originLeaseStartNanos) > URGENT_AGE;
+        renewal.originLeaseId = id;
+        renewal.originLeaseStartNanos = startNanos;
         return urgent;
     }
 
@@ -104,8 +133,11 @@ public final class SiteLeaseHolder {
             }
             Renewal renewal = getRenewal(origin);
             long age = context.getAge(renewal.generationId == generation.getId() ? renewal.startNanos : Timing.NEVER);
+            long originLeaseAge = context.getAge(renewal.originLeaseStartNanos);
+            boolean overdue =
+                    age >= RENEWAL_AGE || (originLeaseAge >= RENEWAL_AGE && originLeaseAge < Timing.SITE_LEASE);
             // Confirms renew the lease too, but only a request tells the origin that this host is alive.
-            if (context.getAge(renewal.requestNanos) < (age < RENEWAL_AGE ? RENEWAL_AGE : RETRY_INTERVAL)) {
+            if (context.getAge(renewal.requestNanos) < (overdue ? RETRY_INTERVAL : RENEWAL_AGE)) {
                 continue;
             }
             renewal.requestNanos = context.getNowNanos();

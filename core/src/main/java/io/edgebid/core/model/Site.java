@@ -30,6 +30,11 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
                 || spec.getAllowedDistrictsList().contains(district);
     }
 
+    /** Returns whether a task that is submitted to this site with {@code spec} has {@code on_origin_unreachable: return}. */
+    public boolean requiresOriginLease(TaskSpec spec) {
+        return spec.hasOriginLeaseRequired() ? spec.getOriginLeaseRequired() : policy.requiresOriginLease();
+    }
+
     /** Returns the index of each process, in ascending order. */
     public List<Integer> listNodes() {
         return machines.stream()

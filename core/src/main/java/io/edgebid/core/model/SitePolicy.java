@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostingFraction the most that the tasks of other origins may take
  * @param moveCooldownS how long after a move the site's policy leaves one of its tasks where it is
  * @param checkpointRateMbps the most that the site sends to other sites in large checkpoints
+ * @param onOriginUnreachable the default of the tasks that are submitted to the site
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -21,7 +22,14 @@ public record SitePolicy(
         @Nullable Double hostingFraction,
         @Nullable Double moveCooldownS,
         @Nullable Double returnsPerSecond,
-        @Nullable Integer checkpointRateMbps) {
+        @Nullable Integer checkpointRateMbps,
+        @Nullable OnOriginUnreachable onOriginUnreachable) {
+    /** The values of the API's field of the same name. */
+    public enum OnOriginUnreachable {
+        CONTINUE,
+        RETURN
+    }
+
     public static final SitePolicy NONE = new SitePolicy(null, null, null, null, null, null, null);
 
     private static final double DEFAULT_LOW_TO_HIGH_RATIO = 0.85;
@@ -59,7 +67,26 @@ public record SitePolicy(
                 hostingFraction,
                 moveCooldownS,
                 returnsPerSecond,
+                null,
                 null);
+    }
+
+    public SitePolicy withOnOriginUnreachable(@Nullable OnOriginUnreachable value) {
+        return new SitePolicy(
+                highWatermark,
+                lowWatermark,
+                reservedFraction,
+                reservedPriority,
+                hostingFraction,
+                moveCooldownS,
+                returnsPerSecond,
+                checkpointRateMbps,
+                value);
+    }
+
+    /** Returns whether, by default, only this site can renew the leases of its tasks at other sites. */
+    public boolean requiresOriginLease() {
+        return onOriginUnreachable == OnOriginUnreachable.RETURN;
     }
 
     private static void checkRange(String name, @Nullable Number value, int minimum, Number maximum) {

@@ -87,6 +87,10 @@ public final class CapacityPolicy {
         if (!context.getSite().isInAllowedDistrict(spec)) {
             return DeclineReason.DECLINE_REASON_DISTRICT;
         }
+        if (spec.getOriginLeaseRequired() && !context.getLedger().hasFormat(4)) {
+            // A later leader may have an earlier release, which declines with this reason too.
+            return DeclineReason.DECLINE_REASON_UNSPECIFIED;
+        }
         if (!workers.supportsModel(spec) || (terms.hasMachine() && lacksModel(terms.getMachine(), spec))) {
             return DeclineReason.DECLINE_REASON_MODEL;
         }

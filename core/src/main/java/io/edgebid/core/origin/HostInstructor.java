@@ -86,6 +86,7 @@ final class HostInstructor {
         Confirm.Builder confirm = Confirm.newBuilder()
                 .setAttempt(Placements.toAttempt(task.getSpec().getId(), task.getPlacement()))
                 .setEpoch(task.getEpoch())
+                .setOriginLeaseId(task.getPlacement().getOriginLeaseId())
                 .setParameters(task.getSpec().getParameters())
                 .setCheckpoint(task.getCheckpoint());
         if (task.hasFailures()) {

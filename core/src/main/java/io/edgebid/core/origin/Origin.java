@@ -18,8 +18,10 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** Resumes the handovers that the previous leader had decided. */
     public void start() {
+        List.copyOf(tasks.listHosts()).forEach(this::onOriginLeaseOver);
         tasks.viewAll().forEach(hosts::instructHost);
     }
 
@@ -216,9 +219,20 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     @Override
     public void onLeaseOver(String host) {
+        abandonPlacements(host, _ -> true);
+    }
+
+    @Override
+    public void onOriginLeaseOver(String host) {
+        abandonPlacements(host, leases::hasLostOriginLease);
+    }
+
+    private void abandonPlacements(String host, Predicate<Placement> hasLostLease) {
         for (TaskRecord task : tasks.listPlacedAt(host)) {
-            abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
-            context.endTransaction();
+            if (hasLostLease.test(task.getPlacement())) {
+                abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
+                context.endTransaction();
+            }
         }
     }
 
@@ -259,6 +273,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     void place(TaskRecord.Builder task, Placement winner) {
         if (!context.isLocal(winner.getSite())) {
             leases.openGeneration(winner.getSite());
+            if (task.getSpec().getOriginLeaseRequired()) {
+                winner = winner.toBuilder()
+                        .setOriginLeaseId(leases.openOriginLease(winner.getSite()))
+                        .build();
+            }
         }
         progressByTaskId.remove(task.getSpec().getId());
         hosts.instructHost(writer.saveTask(Placements.replacePlacement(task, winner)

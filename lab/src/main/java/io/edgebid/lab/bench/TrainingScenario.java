@@ -33,7 +33,7 @@ final class TrainingScenario {
             TaskKind kind = index % 2 == 0 ? TaskKind.CAMERA : TaskKind.CHAT;
             // Tasks complete before the run ends.
             events.add(new WorkloadEvent.Submit(
-                    null, site + index, site, kind, "model", 1, 1_024, 4, 50, 8, null, 1, null, null));
+                    null, site + index, site, kind, "model", 1, 1_024, 4, 50, 8, null, 1, null, null, null));
             if (index < TASKS_PER_ORIGIN / 2) {
                 events.add(new WorkloadEvent.Offload(startMs + 20 * index, site + index, site));
             }
@@ -51,6 +51,7 @@ final class TrainingScenario {
                 4,
                 50,
                 8,
+                null,
                 null,
                 null,
                 null,

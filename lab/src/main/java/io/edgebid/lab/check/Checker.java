@@ -19,6 +19,7 @@ public final class Checker {
         new CapacityCheck(run, violations::add).checkRun();
         new SingleOwnerCheck(run, violations::add).checkRun();
         new DurabilityCheck(run, violations::add).checkRun();
+        new ContinuityCheck(run, violations::add).checkRun();
         new AnswerCheck(run, violations::add).checkRun();
         new HoldExpiryCheck(run, violations::add).checkRun();
         new PolicyCheck(run, violations::add).checkRun();

@@ -77,6 +77,21 @@ public final class FaultTimeline {
                 .toList();
     }
 
+    /** Returns the partitions that separate two sites in both directions. */
+    List<Outage> listTwoWayCuts(String site, String peer) {
+        return partitions.stream()
+                .filter(cut -> !Boolean.TRUE.equals(cut.partition().oneWay())
+                        && (cut.cutsOff(site, peer) || cut.cutsOff(/* site= */ peer, /* peer= */ site)))
+                .map(PartitionOutage::outage)
+                .toList();
+    }
+
+    long countPartitions(Interval interval) {
+        return partitions.stream()
+                .filter(partition -> partition.outage().overlaps(interval))
+                .count();
+    }
+
     boolean hasCrash(String site, int machine, Interval interval) {
         return streamMachineOutages(site)
                 .anyMatch(outage -> outage.machine() == machine

@@ -17,6 +17,7 @@ public enum Rule {
     NOT_STARTED_WITHOUT_FAULT("P3"),
     TASK_LOST("P3"),
     MOVE_DROPPED("P3"),
+    RETURN_OVERDUE("P3"),
     ANSWER_DEADLINE("P4"),
     LATENCY_LIMIT("P4"),
     OFFLOAD_TO_SAME_SITE("P4"),

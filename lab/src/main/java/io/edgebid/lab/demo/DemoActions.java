@@ -83,6 +83,7 @@ public final class DemoActions {
                     null,
                     null,
                     null,
+                    null,
                     null);
             CompletableFuture.delayedExecutor(BURST_MS * index / taskCount, TimeUnit.MILLISECONDS)
                     .execute(() -> {

@@ -84,7 +84,8 @@ public final class CityExport {
                 task.priority(),
                 task.forwardingMbps(),
                 task.allowedDistricts(),
-                host == null || machine == null ? null : new Location(host, machine));
+                host == null || machine == null ? null : new Location(host, machine),
+                task.onOriginUnreachable());
     }
 
     /**

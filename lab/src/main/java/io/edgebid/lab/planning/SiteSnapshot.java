@@ -1,6 +1,7 @@
 package io.edgebid.lab.planning;
 
 import io.edgebid.api.MachineListing;
+import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.PeerListing;
 import io.edgebid.api.SiteStatus;
 import io.edgebid.api.TaskStatus;
@@ -42,7 +43,10 @@ public record SiteSnapshot(SiteStatus status, MachineListing machines, PeerListi
                         status.district(),
                         Math.toIntExact(status.capacity().uplinkMbps()),
                         groups)
-                .withPolicy(
-                        Json.parse(Json.toBytes(status.policy()), SitePolicy.class, "policy of site " + status.id()));
+                .withPolicy(Json.parse(Json.toBytes(status.policy()), SitePolicy.class, "policy of site " + status.id())
+                        .withOnOriginUnreachable(
+                                status.onOriginUnreachable() == OnOriginUnreachable.RETURN
+                                        ? SitePolicy.OnOriginUnreachable.RETURN
+                                        : null));
     }
 }

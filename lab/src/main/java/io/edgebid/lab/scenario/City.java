@@ -88,7 +88,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable Integer reservedPriority,
             @Nullable Double hostingFraction,
             @Nullable Double moveCooldownS,
-            @Nullable Double returnsPerSecond) {
+            @Nullable Double returnsPerSecond,
+            SitePolicy.@Nullable OnOriginUnreachable onOriginUnreachable) {
         // A site id becomes a file name in the run record.
         private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
 
@@ -143,7 +144,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     policy.reservedPriority(),
                     policy.hostingFraction(),
                     policy.moveCooldownS(),
-                    policy.returnsPerSecond());
+                    policy.returnsPerSecond(),
+                    policy.onOriginUnreachable());
         }
 
         public CitySite withPolicy(SitePolicy policy) {
@@ -152,13 +154,14 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
 
         public SitePolicy toPolicy() {
             return new SitePolicy(
-                    highWatermark,
-                    lowWatermark,
-                    reservedFraction,
-                    reservedPriority,
-                    hostingFraction,
-                    moveCooldownS,
-                    returnsPerSecond);
+                            highWatermark,
+                            lowWatermark,
+                            reservedFraction,
+                            reservedPriority,
+                            hostingFraction,
+                            moveCooldownS,
+                            returnsPerSecond)
+                    .withOnOriginUnreachable(onOriginUnreachable);
         }
 
         public Site toSite(int processCount) {

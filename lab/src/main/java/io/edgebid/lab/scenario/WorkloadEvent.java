@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.core.model.Resources;
@@ -87,7 +88,8 @@ public sealed interface WorkloadEvent {
             @Nullable Integer priority,
             @Nullable Integer forwardingMbps,
             @Nullable List<String> allowedDistricts,
-            @Nullable Location location)
+            @Nullable Location location,
+            @Nullable OnOriginUnreachable onOriginUnreachable)
             implements TaskRequest {
         /** Also validates the task's fields. */
         public TaskSubmission toSubmission() {
@@ -105,7 +107,8 @@ public sealed interface WorkloadEvent {
                     location == null ? null : location.machine(),
                     allowedDistricts,
                     location == null || location.site().equals(site) ? null : location.site(),
-                    null);
+                    null,
+                    onOriginUnreachable);
         }
 
         /** Returns a task with the same origin and requirements. */
@@ -124,7 +127,8 @@ public sealed interface WorkloadEvent {
                     priority,
                     forwardingMbps,
                     allowedDistricts,
-                    newLocation);
+                    newLocation,
+                    onOriginUnreachable);
         }
 
         public int getPriority() {
@@ -138,6 +142,13 @@ public sealed interface WorkloadEvent {
 
         public boolean isAllowedAt(Site host) {
             return allowedDistricts == null || allowedDistricts.contains(host.district());
+        }
+
+        /** Returns whether it stops at a host that cannot reach {@code origin}. */
+        public boolean requiresOriginLease(Site origin) {
+            return onOriginUnreachable == null
+                    ? origin.policy().requiresOriginLease()
+                    : onOriginUnreachable == OnOriginUnreachable.RETURN;
         }
 
         public Resources getResources() {

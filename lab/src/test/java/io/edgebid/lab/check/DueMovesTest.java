@@ -16,7 +16,21 @@ class DueMovesTest extends CheckerFixture {
     @CsvSource({"9, 1, 0", "9, 2, 1", "5, 1, 1"})
     void pendingTaskWithAHigherPriorityExcusesOneMachine(int priority, int freeMachineCount, int expectedCount) {
         Submit pending = new Submit(
-                0.0, "large", ORIGIN, TaskKind.CAMERA, "detector", 2, 100, 0, 50, 3_600, priority, null, null, null);
+                0.0,
+                "large",
+                ORIGIN,
+                TaskKind.CAMERA,
+                "detector",
+                2,
+                100,
+                0,
+                50,
+                3_600,
+                priority,
+                null,
+                null,
+                null,
+                null);
         record.addPreload("a", 0, END_MS, null)
                 .addRequest(pending, createPlaced(0, ORIGIN, true))
                 .addRequest(new Drain(1000.0, ORIGIN, null), Answer.of(1_010_000, RequestOutcome.OK, null));

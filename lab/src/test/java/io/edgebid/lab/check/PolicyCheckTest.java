@@ -178,6 +178,20 @@ class PolicyCheckTest extends CheckerFixture {
 
     private static Submit createTask(String task, int priority, List<String> districts) {
         return new Submit(
-                0.0, task, ORIGIN, TaskKind.CAMERA, "detector", 1, 100, 10, 50, 3_600, priority, null, districts, null);
+                0.0,
+                task,
+                ORIGIN,
+                TaskKind.CAMERA,
+                "detector",
+                1,
+                100,
+                10,
+                50,
+                3_600,
+                priority,
+                null,
+                districts,
+                null,
+                null);
     }
 }

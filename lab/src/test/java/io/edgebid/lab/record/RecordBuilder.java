@@ -77,6 +77,7 @@ public final class RecordBuilder {
                 null,
                 forwardingMbps,
                 null,
+                null,
                 null);
     }
 

@@ -213,7 +213,7 @@ class ScenarioReplayTest {
     }
 
     private static Submit createPreload(String task) {
-        return new Submit(null, task, "a", TaskKind.CHAT, "model", 1, 1, 1, 50, 60, null, null, null, null);
+        return new Submit(null, task, "a", TaskKind.CHAT, "model", 1, 1, 1, 50, 60, null, null, null, null, null);
     }
 
     private static PlacementAnswer createPlacement(String task) {

@@ -195,6 +195,7 @@ class ReporterTest {
                         null,
                         null,
                         null,
+                        null,
                         null),
                 createRefused(100));
     }

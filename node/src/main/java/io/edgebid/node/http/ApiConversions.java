@@ -4,6 +4,7 @@ import static io.edgebid.core.proto.TaskKind.TASK_KIND_CAMERA;
 import static io.edgebid.core.proto.TaskKind.TASK_KIND_CHAT;
 
 import io.edgebid.api.DryRunAnswer;
+import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.PlacementAnswer.Candidate;
 import io.edgebid.api.Problem;
@@ -64,6 +65,9 @@ public final class ApiConversions {
                         .setForwardingMbps(Objects.requireNonNullElse(task.forwardingMbps(), 0)));
         if (task.allowedDistricts() != null) {
             submit.getSpecBuilder().addAllAllowedDistricts(task.allowedDistricts());
+        }
+        if (task.onOriginUnreachable() != null) {
+            submit.getSpecBuilder().setOriginLeaseRequired(task.onOriginUnreachable() == OnOriginUnreachable.RETURN);
         }
         if (task.host() != null) {
             submit.setHost(task.host());
@@ -170,7 +174,12 @@ public final class ApiConversions {
                 spec.getDurationMs() / 1000.0,
                 spec.getPriority(),
                 spec.getForwardingMbps(),
-                emptyToNull(spec.getAllowedDistrictsList()));
+                emptyToNull(spec.getAllowedDistrictsList()),
+                toOnOriginUnreachable(spec.getOriginLeaseRequired()));
+    }
+
+    static OnOriginUnreachable toOnOriginUnreachable(boolean originLeaseRequired) {
+        return originLeaseRequired ? OnOriginUnreachable.RETURN : OnOriginUnreachable.CONTINUE;
     }
 
     public static Problem toProblem(RequestError error) {

@@ -44,7 +44,8 @@ public final class SiteConversions {
                 site.getDrainState().getSite(),
                 List.copyOf(site.getDrainState().getMachinesList()),
                 ApiConversions.emptyToNull(site.getDistrict()),
-                new TreeMap<>(site.getPolicyMap()));
+                new TreeMap<>(site.getPolicyMap()),
+                ApiConversions.toOnOriginUnreachable(site.getOriginLeaseRequired()));
     }
 
     static HoldListing toHoldListing(HoldList holds) {

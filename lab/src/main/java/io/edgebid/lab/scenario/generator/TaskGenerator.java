@@ -75,6 +75,7 @@ final class TaskGenerator {
                 selectPriority(type.kind() == TaskKind.CAMERA ? CAMERA_PRIORITY : CHAT_PRIORITY),
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -97,6 +98,7 @@ final class TaskGenerator {
                         : task.latencyLimitMs(),
                 durationS,
                 isDistrictCamera ? selectPriority(DISTRICT_CAMERA_PRIORITY) : task.priority(),
+                null,
                 null,
                 null,
                 null);

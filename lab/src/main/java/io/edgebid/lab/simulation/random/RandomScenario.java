@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.TaskKind;
 import io.edgebid.core.model.Device;
 import io.edgebid.core.model.SitePolicy;
@@ -43,7 +44,8 @@ final class RandomScenario {
         HOSTING_CAPS,
         DISTRICTS,
         DRAINS,
-        RECALLS
+        RECALLS,
+        ORIGIN_LEASES
     }
 
     private RandomScenario(RandomGenerator random, boolean hasDevices) {
@@ -122,13 +124,17 @@ final class RandomScenario {
         Double highWatermark = drawFeature(Feature.WATERMARKS, 0.75) ? random.nextInt(3, 11) / 10.0 : null;
         boolean hasReserve = drawFeature(Feature.RESERVES, 0.5);
         return new SitePolicy(
-                highWatermark,
-                highWatermark != null && random.nextInt(4) > 0 ? highWatermark * (random.nextInt(3, 11) / 10.0) : null,
-                hasReserve ? random.nextInt(1, 7) / 10.0 : null,
-                hasReserve ? random.nextInt(1, 10) : null,
-                drawFeature(Feature.HOSTING_CAPS, 0.5) ? random.nextInt(7) / 10.0 : null,
-                (double) random.nextInt(1, MAX_COOLDOWN_S + 1),
-                drawElement(random, List.of(2.0, 10.0, 100.0)));
+                        highWatermark,
+                        highWatermark != null && random.nextInt(4) > 0
+                                ? highWatermark * (random.nextInt(3, 11) / 10.0)
+                                : null,
+                        hasReserve ? random.nextInt(1, 7) / 10.0 : null,
+                        hasReserve ? random.nextInt(1, 10) : null,
+                        drawFeature(Feature.HOSTING_CAPS, 0.5) ? random.nextInt(7) / 10.0 : null,
+                        (double) random.nextInt(1, MAX_COOLDOWN_S + 1),
+                        drawElement(random, List.of(2.0, 10.0, 100.0)))
+                .withOnOriginUnreachable(
+                        drawFeature(Feature.ORIGIN_LEASES, 0.5) ? SitePolicy.OnOriginUnreachable.RETURN : null);
     }
 
     private void addPreload(CitySite site) {
@@ -208,7 +214,10 @@ final class RandomScenario {
                 drawFeature(Feature.DISTRICTS, 0.5)
                         ? Stream.of(firstDistrict, drawDistrict()).distinct().toList()
                         : null,
-                null);
+                null,
+                drawFeature(Feature.ORIGIN_LEASES, 0.7)
+                        ? drawElement(random, List.of(OnOriginUnreachable.values()))
+                        : null);
     }
 
     private void addTask(Submit task) {

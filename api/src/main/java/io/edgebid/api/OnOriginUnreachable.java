@@ -1,0 +1,9 @@
+package io.edgebid.api;
+
+/** What happens to a task that runs at another site while that site cannot reach the task's origin. */
+public enum OnOriginUnreachable {
+    /** It keeps running there, for as long as the witnesses renew its lease. */
+    CONTINUE,
+    /** It stops there, and its origin starts it again. It also stops while its origin is down. */
+    RETURN
+}

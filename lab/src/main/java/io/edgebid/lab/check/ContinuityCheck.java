@@ -1,0 +1,62 @@
+package io.edgebid.lab.check;
+
+import io.edgebid.core.model.Site;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A task with {@code on_origin_unreachable: return} runs again soon after its host is cut off from its origin. */
+record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
+    private static final long MAX_RETURN_US = 6_000_000;
+
+    void checkRun() {
+        for (TaskTimeline task : run.getTasks()) {
+            Submit submit = task.findSubmit();
+            if (submit == null || !run.getDirectory().containsSite(submit.site())) {
+                continue;
+            }
+            for (Execution execution : task.executions()) {
+                if (execution.stopReason() == Reason.LEASE_EXPIRED
+                        && !execution.site().equals(submit.site())
+                        && submit.requiresOriginLease(run.getDirectory().getSite(submit.site()))
+                        && task.isExpectedToRun()) {
+                    run.getFaults()
+                            .listTwoWayCuts(submit.site(), execution.site())
+                            .forEach(cut -> checkReturn(task, submit, execution, cut));
+                }
+            }
+        }
+    }
+
+    private void checkReturn(TaskTimeline task, Submit submit, Execution hosted, Outage cut) {
+        Interval window = new Interval(cut.appliedUs(), cut.appliedUs() + MAX_RETURN_US + run.getClockErrorUs());
+        Site origin = run.getDirectory().getSite(submit.site());
+        if (new Interval(hosted.startUs(), hosted.endUs()).contains(window.startUs())
+                && window.endUs() < Math.min(cut.endUs(), run.getEndUs())
+                && task.executions().stream()
+                        .noneMatch(later ->
+                                later.fencingToken() > hosted.fencingToken() && later.startUs() <= window.endUs())
+                && isOnlyFault(origin, hosted.site(), window)
+                && new SpareCapacity(run)
+                        .findSiteWithRoom(submit, window, origin.id()::equals)
+                        .isPresent()) {
+            violations.accept(Rule.RETURN_OVERDUE.createViolation(
+                    window.endUs(),
+                    origin.id(),
+                    task.id(),
+                    "has not started again 6 s after its host " + hosted.site()
+                            + " was cut off, although its origin has room"));
+        }
+    }
+
+    /** Overlapping faults add to the time, and so does a new term after a directory reload. */
+    private boolean isOnlyFault(Site origin, String host, Interval window) {
+        Interval causes = window.extendBy(FaultTimeline.MAX_LEASE_US, 0);
+        return run.getFaults().countPartitions(window) == 1
+                && Stream.of(origin.id(), host)
+                        .noneMatch(site -> run.getFaults().hasMachineOutage(site, causes))
+                && !run.getDeclarations().hasReload(origin.id(), causes)
+                && run.getDeclarations().getFinalDeclaration(origin).equals(origin);
+    }
+}
