@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Stops that take seconds](long-stops.md)
 - [Moves that no client names](self-management.md)
 - [Site leases and witnesses](site-leases.md)
+- [Returning to an origin that is cut off](origin-leases.md)
 - [The process executor](process-executor.md)
 - [Raft library](raft-library.md)
 - [Voter restarts](voter-restarts.md)

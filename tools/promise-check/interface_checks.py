@@ -20,7 +20,7 @@ INVALID_FIELDS = [
     *({resource: value} for resource in (*RESOURCES, "forwarding_mbps") for value in (-1, 2**31, 2**64, 1.5, "1", True)),
     *({name: value} for name in ("latency_limit_ms", "duration_s") for value in (-1, 0, 1e300, "NaN")),
     *({name: None} for name in TASK), {"id": ""}, {"id": 7}, {"id": "x" * 300}, {"kind": "video"}, {"priority": 10},
-    {"priority": -1}, {"machine": -1}, {"machine": 999}, {"colour": "red"}]
+    {"priority": -1}, {"machine": -1}, {"machine": 999}, {"on_origin_unreachable": "stop"}, {"colour": "red"}]
 
 
 def run_command(findings, expected_code, expected_text, *arguments):

@@ -117,6 +117,21 @@ class CaseChecker:
         self.expect_stopped("cancelled", "cancelled", 10)
         self.expect_view("status.reachable", "remote", lambda view: view["ready"] and not view.get("host_unreachable_since"))
 
+    def check_return_to_origin(self):
+        """Cuts the origin off for 15 s while the host runs one task with each value of on_origin_unreachable."""
+        for task in ("return", "continue"):
+            self.submit_task(task, host=HOST, on_origin_unreachable=task)
+            self.require(self.wait_until_ready(task).get("on_origin_unreachable") == task, "status.spec", self.get_view(task))
+        with self.partition_origin(HOST, WITNESS):
+            cut_us = read_clock_us()
+            time.sleep(15)
+        self.wait_until_ready("continue")
+        runs = self.list_executions("return")
+        self.require([run.site for run in runs] == [HOST, ORIGIN] and runs[-1].start_us - cut_us <= 6 * SECOND_US, "recovery.return", cut_us, runs)
+        self.require(runs[0].end_us <= runs[-1].start_us, "P2.overlap", runs)
+        self.require(len(self.list_executions("continue")) == 1, "recovery.continue", self.list_executions("continue"))
+        self.findings.figures["return_s"] = round((runs[-1].start_us - cut_us) / SECOND_US, 2)
+
     def check_late_completion(self):
         """A task completes at a host that is cut off, which returns while the task runs again at its origin."""
         self.submit_task("task", "ignore_sigterm", host=HOST, duration_s=2.2, allowed_districts=["district-0", "district-1"])
@@ -396,7 +411,7 @@ class CaseChecker:
 CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "readiness", "oversized_checkpoint",
          "broken_machine", "broken_slot", "broken_site", "crash_loops", "shared_outage", "camera_outage", "intermittent_task",
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
-         "ended_tasks")
+         "ended_tasks", "return_to_origin")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.

@@ -1,6 +1,7 @@
 package io.edgebid.cli;
 
 import static io.edgebid.cli.CommandProcesses.waitUntil;
+import static io.edgebid.cli.CounterConsumer.EXAMPLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.Outcome;
@@ -10,6 +11,7 @@ import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
+import io.edgebid.cli.CounterConsumer.Result;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.lab.cluster.ClusterManifest;
@@ -24,7 +26,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,24 +35,20 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs examples/counter on real nodes. Its consumer's output is evidence that does not depend on the nodes. */
+/** Runs examples/counter on real nodes. */
 @EnabledOnOs(OS.LINUX)
 class CounterExampleTest {
-    private static final Path EXAMPLE = Path.of("../examples/counter").toAbsolutePath();
     private static final String TASK = "gate-7";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     private final ClientTransport transport = new ClientTransport(1);
-    private final List<Result> results = new CopyOnWriteArrayList<>();
+    private List<Result> results;
     private CommandProcesses commands;
-    private Process consumer;
-    private String consumerUrl;
+    private CounterConsumer consumer;
     private ClusterManifest manifest;
     private SiteClient origin;
-
-    record Result(boolean accepted, String origin, String task, long fencingToken, List<Integer> slots, long count) {}
 
     @BeforeAll
     static void checkPrerequisites() {
@@ -62,16 +59,8 @@ class CounterExampleTest {
     @BeforeEach
     void startCity() throws Exception {
         commands = new CommandProcesses(directory);
-        consumer = new ProcessBuilder("python3", EXAMPLE + "/consumer.py", "--port", "0")
-                .redirectError(directory.resolve("consumer.log").toFile())
-                .start();
-        consumerUrl = consumer.inputReader().readLine().replace("listening on ", "");
-        Thread.ofPlatform()
-                .daemon()
-                .start(() -> consumer.inputReader()
-                        .lines()
-                        .forEach(line -> results.add(
-                                Json.parse(line.getBytes(StandardCharsets.UTF_8), Result.class, "consumer"))));
+        consumer = new CounterConsumer(directory);
+        results = consumer.viewResults();
 
         Map<String, ProcessExecutorConfig.Model> models =
                 new HashMap<>(JsonFiles.read(EXAMPLE.resolve("executor.json"), ProcessExecutorConfig.class)
@@ -90,7 +79,7 @@ class CounterExampleTest {
     @AfterEach
     void stopCity() throws IOException {
         commands.listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
-        consumer.toHandle().destroyForcibly();
+        consumer.close();
         transport.close();
     }
 
@@ -173,7 +162,7 @@ class CounterExampleTest {
                         null,
                         null,
                         null,
-                        consumerUrl,
+                        consumer.getUrl(),
                         null))
                 .join();
     }
@@ -224,7 +213,7 @@ class CounterExampleTest {
 
     private int postResult(Result result) throws IOException {
         HttpURLConnection connection =
-                (HttpURLConnection) URI.create(consumerUrl).toURL().openConnection();
+                (HttpURLConnection) URI.create(consumer.getUrl()).toURL().openConnection();
         connection.setDoOutput(true);
         connection.getOutputStream().write(Json.toBytes(result));
         return connection.getResponseCode();

@@ -159,7 +159,11 @@ class OpenApiTest {
                 }));
 
         assertThat(closedProperties)
-                .containsExactlyInAnyOrder("TaskSubmission.kind", "PlacementAnswer.outcome", "Problem.outcome");
+                .containsExactlyInAnyOrder(
+                        "TaskSubmission.kind",
+                        "TaskSubmission.on_origin_unreachable",
+                        "PlacementAnswer.outcome",
+                        "Problem.outcome");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.edgebid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.TaskKind;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
@@ -41,7 +42,7 @@ class PlanningCommandsTest {
             1,
             List.of("b"),
             new Location("b", 2),
-            null);
+            OnOriginUnreachable.RETURN);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;

@@ -1,6 +1,7 @@
 package io.edgebid.lab.planning;
 
 import io.edgebid.api.PeerListing;
+import io.edgebid.api.SiteStatus;
 import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
@@ -35,7 +36,7 @@ public final class CityExport {
         List<Submit> tasks = snapshots.stream()
                 .flatMap(snapshot -> snapshot.tasks().stream()
                         .filter(task -> task.state() == TaskState.RUNNING || task.state() == TaskState.PENDING)
-                        .map(task -> toSubmit(snapshot.status().id(), task)))
+                        .map(task -> toSubmit(snapshot.status(), task)))
                 // In this order, no task finds that a site has only its priority reserve left.
                 .sorted(Comparator.comparingInt(Submit::getPriority))
                 .toList();
@@ -67,13 +68,13 @@ public final class CityExport {
                 .toList();
     }
 
-    private static Submit toSubmit(String origin, TaskStatus task) {
+    private static Submit toSubmit(SiteStatus origin, TaskStatus task) {
         String host = task.site();
         Integer machine = task.machine();
         return new Submit(
                 null,
                 task.id(),
-                origin,
+                origin.id(),
                 Objects.requireNonNull(task.kind(), "a task has a kind that only a later release can export"),
                 task.model(),
                 task.acceleratorSlots(),
@@ -85,7 +86,7 @@ public final class CityExport {
                 task.forwardingMbps(),
                 task.allowedDistricts(),
                 host == null || machine == null ? null : new Location(host, machine),
-                task.onOriginUnreachable());
+                task.onOriginUnreachable() == origin.onOriginUnreachable() ? null : task.onOriginUnreachable());
     }
 
     /**

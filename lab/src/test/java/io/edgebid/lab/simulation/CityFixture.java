@@ -10,6 +10,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainView;
+import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.HoldView;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SiteView;
@@ -42,9 +43,14 @@ public final class CityFixture {
     private final List<FrameCapture> captures = new ArrayList<>();
     private int requestCount;
 
-    private CityFixture(SimulatedCity city) {
+    private CityFixture(SimulatedCity city, Map<String, Integer> ledgerFormatsBySite) {
         this.city = city;
         city.getNetwork().setFilter(transmission -> {
+            Integer format = ledgerFormatsBySite.get(transmission.sender().site());
+            if (format != null && transmission.frame().hasReplication()) {
+                deliverWithLedgerFormat(transmission, format);
+                return false;
+            }
             boolean passed = true;
             for (FrameCapture capture : captures) {
                 passed &= capture.passFrame(transmission);
@@ -52,6 +58,19 @@ public final class CityFixture {
             return passed;
         });
         city.runUntilReady();
+    }
+
+    private void deliverWithLedgerFormat(Transmission sent, int format) {
+        Frame frame = Frame.newBuilder()
+                .setReplication(sent.parseReplication().toBuilder()
+                        .setMaxLedgerFormat(format)
+                        .build()
+                        .toByteString())
+                .build();
+        city.getEvents()
+                .schedule(
+                        0,
+                        () -> city.getNetwork().deliverFrame(new Transmission(sent.sender(), sent.receiver(), frame)));
     }
 
     public static Builder builder() {
@@ -326,6 +345,7 @@ public final class CityFixture {
         private final List<CitySite> sites = new ArrayList<>();
         private final Map<Set<String>, CityLink> linksByPair = new LinkedHashMap<>();
         private NegotiationPolicy policy = NegotiationPolicy.DEFAULT;
+        private final Map<String, Integer> ledgerFormatsBySite = new LinkedHashMap<>();
         private long seed = 1;
 
         /** Adds sites of 3 machines with 4 slots each. */
@@ -357,6 +377,12 @@ public final class CityFixture {
             return this;
         }
 
+        /** Makes the site's voters advertise only {@code format}, as those of an earlier release do. */
+        public Builder limitLedgerFormat(String site, int format) {
+            ledgerFormatsBySite.put(site, format);
+            return this;
+        }
+
         public Builder setSeed(long seed) {
             this.seed = seed;
             return this;
@@ -366,7 +392,8 @@ public final class CityFixture {
         public CityFixture startCity() {
             City city = new City("test", sites, List.copyOf(linksByPair.values()));
             return new CityFixture(
-                    new SimulatedCity(city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy)));
+                    new SimulatedCity(city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy)),
+                    ledgerFormatsBySite);
         }
     }
 }

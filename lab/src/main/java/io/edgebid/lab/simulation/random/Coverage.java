@@ -57,6 +57,7 @@ public final class Coverage implements SimulationListener {
         TASK_COMPLETED_AT_NON_ORIGIN_HOST,
         WITNESS_GRANT,
         WITNESS_REPLACEMENT,
+        ORIGIN_LEASE_GRANT,
         SITE_LEASE_REVOCATION,
         DEADLINE_REFUSAL,
         PLACED_BUT_NOT_STARTED,
@@ -279,6 +280,7 @@ public final class Coverage implements SimulationListener {
                 Situation.EVICTION_REFUSED_BY_COOLDOWN);
         LeaseGrant grant = message.getLeaseGrant();
         recordIf(grant.hasLease() && !grant.getLease().getOrigin().equals(site), Situation.WITNESS_GRANT);
+        recordIf(grant.getOriginLeaseId() != 0, Situation.ORIGIN_LEASE_GRANT);
         recordIf(grant.getWitnessVersion() > 0, Situation.WITNESS_REPLACEMENT);
         recordIf(message.getWitnessReply().getRevoked(), Situation.SITE_LEASE_REVOCATION);
     }

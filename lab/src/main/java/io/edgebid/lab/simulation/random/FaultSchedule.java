@@ -6,8 +6,12 @@ import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
+import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -98,6 +102,14 @@ final class FaultSchedule implements SimulationListener {
     /** Always empty unless the scope is {@code SITE}, so that no late or unknown answer is excused. */
     List<QuorumOutage> getQuorumOutages() {
         return quorumOutages;
+    }
+
+    /** A replay carries envelopes across a cut, which the history does not show, and so postpones the origin's timeout. */
+    List<Violation> findViolations(RunRecord record) {
+        return Checker.findViolations(record).stream()
+                .filter(violation ->
+                        violation.rule() != Rule.RETURN_OVERDUE || !kinds.contains(FaultKind.ENVELOPE_REPLAY))
+                .toList();
     }
 
     /** Schedules faults for the next {@code durationNanos}. All of them are repaired by then. */

@@ -6,7 +6,6 @@ import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.negotiation.NegotiationPolicy.Addressing;
-import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
@@ -128,18 +127,18 @@ public record RandomRun(
             if (maxStopNanos > QUICK_STOP_NANOS) {
                 // Only a leak cannot be told yet, from the capacity of an automatic move that is still in progress.
                 city.getEvents().advanceTime(2 * maxStopNanos);
-                Checker.findViolations(city.createRecord(history, faults.getQuorumOutages())).stream()
+                faults.findViolations(city.createRecord(history, faults.getQuorumOutages())).stream()
                         .filter(violation -> violation.rule() != Rule.CAPACITY_LEAK)
                         .forEach(violation -> failures.add(violation.toString()));
                 failures.addAll(settling.runUntilSettled(history));
             }
             RunRecord record = city.createRecord(history, faults.getQuorumOutages());
-            Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
+            faults.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             coverage.recordIf(record.metadata().redeclarations() != null, Coverage.Situation.CAPACITY_REDECLARED);
             failures.addAll(settling.runUntilSettled(history));
             if (failures.isEmpty() && city.getEvents().getNowUs() > record.computeEndUs()) {
                 record = city.createRecord(history, faults.getQuorumOutages());
-                Checker.findViolations(record).forEach(violation -> failures.add(violation.toString()));
+                faults.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             }
             failures.addAll(ConvergenceCheck.findFailures(city, history));
             if (checkpoints != null) {
