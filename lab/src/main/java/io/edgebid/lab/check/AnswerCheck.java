@@ -125,7 +125,12 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                 || task.reservations().stream()
                         .anyMatch(reservation -> !reservation.isHold()
                                 && reservation.isUnrequested()
-                                && new Interval(source.startUs(), untilUs).contains(reservation.getStartUs()))
+                                && reservation.getStartUs() <= untilUs
+                                // A winner that was prepared earlier is still waiting for the task.
+                                && (reservation.site().equals(source.site())
+                                                ? reservation.getStartUs()
+                                                : reservation.getEndUs())
+                                        >= source.startUs())
                 || (run.getDeclarations().lacksSlotsToRestart(source, untilUs, run.getReservations(source.site()))
                         && task.reservations().stream()
                                 .anyMatch(reservation -> !reservation.isHold()

@@ -70,7 +70,7 @@ public record Reservation(
         return line.timeUs();
     }
 
-    long getEndUs() {
+    public long getEndUs() {
         return endLine == null ? Interval.NEVER : endLine.timeUs();
     }
 

@@ -2,6 +2,7 @@ package io.edgebid.lab.check;
 
 import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.TaskKind;
 import io.edgebid.core.model.SitePolicy;
@@ -113,6 +114,24 @@ class PolicyCheckTest extends CheckerFixture {
         record.addRequest(new Offload(500.0, "moved", ORIGIN), createRefused(600));
 
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WATERMARK, false", "OFFLOAD, true"})
+    void automaticMoveThatWasPreparedBeforeARestartMayFollowARefusedOffload(Cause cause, boolean expectedViolation) {
+        setWatermarks(0.9, 0.5, 30);
+        record.addRequest(createTask("moved", 5, null), createPlaced(0, ORIGIN, true))
+                .addCommitment("moved", ORIGIN, 0, 0, 1000)
+                .addExecution("moved", ORIGIN, 0, 0, 300, Reason.SUSPENDED, 1)
+                .addExecution("moved", ORIGIN, 0, 400, 1000, Reason.SUSPENDED, 2)
+                .setCause(cause)
+                .addCommitment("moved", HOST, 0, 200, END_MS)
+                .addExecution("moved", HOST, 0, 1010, END_MS, null, 3)
+                .addRequest(new Offload(500.0, "moved", ORIGIN), createRefused(600));
+
+        assertThat(Checker.findViolations(record.build()).stream()
+                        .anyMatch(violation -> violation.rule() == Rule.REFUSED_OFFLOAD_MOVED))
+                .isEqualTo(expectedViolation);
     }
 
     @ParameterizedTest

@@ -203,13 +203,14 @@ final class ConvergenceCheck {
         };
     }
 
-    /** A task that has completed shows as cancelling, also to a cancel, while a needless rerun of it is stopping. */
+    /** A task that has completed shows as cancelling, also to a cancel, while a needless rerun of it is being released. */
     private static boolean wasRerunWhenCancelled(TaskTimeline task) {
         return task.requests().stream()
                 .filter(line -> line.event() instanceof Cancel && line.answer().isDefinite())
+                .filter(cancel -> cancel.answer().outcome() != RequestOutcome.COMPLETED)
                 .allMatch(cancel -> cancel.answer().outcome() != RequestOutcome.CANCELLED
+                        && task.reservations().stream().anyMatch(rerun -> rerun.getEndUs() > cancel.scheduledUs())
                         && task.executions().stream()
-                                .limit(Math.max(0, task.executions().size() - 1))
                                 .anyMatch(earlier -> earlier.stopReason() == Reason.COMPLETED
                                         && earlier.stopUs()
                                                 < requireNonNull(cancel.answer().answeredUs())));
