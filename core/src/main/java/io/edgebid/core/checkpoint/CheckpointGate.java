@@ -135,8 +135,9 @@ public final class CheckpointGate {
                 return;
             }
         }
-        report.addExecutions(
-                status.toBuilder().setCheckpoint(checkpoint.toBuilder().clearBlob()));
+        report.addExecutions(status.toBuilder()
+                .clearCheckpointRequestId()
+                .setCheckpoint(checkpoint.toBuilder().clearBlob()));
     }
 
     /** A blob that a row names is stored, and stays so for as long as any does. */

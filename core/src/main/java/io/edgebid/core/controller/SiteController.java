@@ -181,14 +181,14 @@ public final class SiteController {
 
     /** Returns the frames for this site's nodes that wait for no commit. */
     public List<Output.NodeFrame> takeImmediateFrames() {
-        List<Output.NodeFrame> frames = components.workers.getCommands().takeSuspensions();
+        List<Output.NodeFrame> frames = components.workers.getCommands().takeImmediateFrames();
         components.blobs.drainFrames(frames);
         return frames;
     }
 
     /** Returns everything decided since the last call, or null if there is nothing. */
     public @Nullable Output takeOutput() {
-        components.workers.getCommands().flush();
+        components.workers.getCommands().flush(components.supervisor::listPreparedHoldIds);
         return context.takeOutput();
     }
 

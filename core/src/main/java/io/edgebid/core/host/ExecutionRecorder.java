@@ -22,6 +22,8 @@ final class ExecutionRecorder {
     private final LeaderContext context;
     private final ExecutionTable executions;
     private final RelocationHolds relocations;
+    private final PreparationTable preparations;
+    private final CheckpointRequests checkpoints;
     private final RestartBackoff backoff;
     private final HealthMonitor health;
     private final StatusReporter reporter;
@@ -30,12 +32,16 @@ final class ExecutionRecorder {
             LeaderContext context,
             ExecutionTable executions,
             RelocationHolds relocations,
+            PreparationTable preparations,
+            CheckpointRequests checkpoints,
             RestartBackoff backoff,
             HealthMonitor health,
             StatusReporter reporter) {
         this.context = context;
         this.executions = executions;
         this.relocations = relocations;
+        this.preparations = preparations;
+        this.checkpoints = checkpoints;
         this.backoff = backoff;
         this.health = health;
         this.reporter = reporter;
@@ -71,11 +77,21 @@ final class ExecutionRecorder {
         } else if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
             reporter.reportStatus(stored);
         }
+        checkpoints.handleStatus(stored, status);
+    }
+
+    /** Takes the status of a running execution that has waited for its blob. Later ones have passed it meanwhile. */
+    void recordBlob(Reservation reservation, ExecutionStatus status) {
+        checkpoints.handleStatus(
+                Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())
+                        ? context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()))
+                        : reservation,
+                status);
     }
 
     /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
     Reservation.Builder endExecution(Reservation reservation, ExecutionStatus lastStatus) {
-        Reservation.Builder ended = reservation.toBuilder().clearExecutionId();
+        Reservation.Builder ended = reservation.toBuilder().clearExecutionId().clearPreparationRevision();
         ended.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), lastStatus.getCheckpoint()));
 
         if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_FAILED) {
@@ -90,6 +106,8 @@ final class ExecutionRecorder {
         copyCheckpointError(lastStatus, ended);
         boolean suspending = executions.isSuspending(reservation);
         executions.removeExecution(reservation);
+        preparations.handleExecutionEnd(reservation);
+        checkpoints.handleExecutionEnd(reservation);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
             if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
                 ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);

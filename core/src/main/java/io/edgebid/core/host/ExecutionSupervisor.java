@@ -11,11 +11,8 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
-import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -36,7 +33,7 @@ import java.util.stream.Stream;
  * worker's lease is over. So a reservation never has two executions, and its capacity is never freed under one.
  */
 public final class ExecutionSupervisor {
-    private static final long RESEND_INTERVAL = Timing.fromMillis(200);
+    static final long RESEND_INTERVAL = Timing.fromMillis(200);
 
     /**
      * Of each kind of work on many tasks. All of a large site's at once would block the leader for longer than its
@@ -54,7 +51,9 @@ public final class ExecutionSupervisor {
     private final ExecutionTable executions;
     private final StatusReporter reporter;
     private final RestartPlanner restarts;
-    private final HealthMonitor health;
+    private final Assignments assignments;
+    private final PreparationTable preparations;
+    private final CheckpointRequests checkpoints;
     private final ExecutionRecorder recorder;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
@@ -74,10 +73,17 @@ public final class ExecutionSupervisor {
         this.relocations = new RelocationHolds(context);
         RestartBackoff backoff = new RestartBackoff(context);
         this.executions = new ExecutionTable(context);
-        this.reporter = new StatusReporter(context, workers, siteLeases, executions, relocations, backoff, peers);
+        HealthMonitor health = new HealthMonitor(context, executions, quarantines);
+        this.assignments = new Assignments(context, siteLeases, health);
+        this.preparations =
+                new PreparationTable(context, workers, executions, assignments, this::handlePreparationResult);
+        this.checkpoints = new CheckpointRequests(workers, executions);
+        this.reporter =
+                new StatusReporter(context, workers, siteLeases, executions, relocations, preparations, backoff, peers);
         this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
-        this.health = new HealthMonitor(context, executions, quarantines);
-        this.recorder = new ExecutionRecorder(context, executions, relocations, backoff, health, reporter);
+
+        this.recorder = new ExecutionRecorder(
+                context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */
@@ -97,6 +103,7 @@ public final class ExecutionSupervisor {
     public void handleWorkerReport(int node, WorkerReport report) {
         if (workers.handleReport(node, report)) {
             handleStatuses(node, report);
+            preparations.handleReport(node, report.getPreparationsList());
         }
         if (report.getLeaseReleased()) {
             recoverLapsedMachines();
@@ -128,14 +135,13 @@ public final class ExecutionSupervisor {
         }
     }
 
-    /** Takes a status that has waited for its blob. Later statuses of a running execution have passed it meanwhile. */
+    /** Takes a status that has waited for its blob. */
     public void handleStoredStatus(ExecutionStatus status, boolean running) {
         Reservation reservation = reservations.findByExecutionId(status.getExecutionId());
         if (reservation != null && !running) {
             update(recorder.endExecution(reservation, status));
-        } else if (reservation != null
-                && Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())) {
-            context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()));
+        } else if (reservation != null) {
+            recorder.recordBlob(reservation, status);
         }
     }
 
@@ -179,6 +185,7 @@ public final class ExecutionSupervisor {
     public void tick() {
         workers.tick();
         recoverLapsedMachines();
+        preparations.tick();
         reporter.tick(executions.getStartedCount() + retryDueNanos.size());
         int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
@@ -233,6 +240,27 @@ public final class ExecutionSupervisor {
                 .toList();
     }
 
+    /** Lists the hold ids of the preparations that the node may keep. */
+    public List<Long> listPreparedHoldIds(int node) {
+        return preparations.listHoldIds(node);
+    }
+
+    /** Stores a reservation that has a new revision, and has its machine prepare it. */
+    void prepare(Reservation.Builder builder) {
+        Reservation reservation = context.writeReservation(builder);
+        preparations.prepareTask(reservation, reservation, reservation.getPreparationRevision());
+    }
+
+    void requestCheckpoint(Reservation reservation, long requestId) {
+        checkpoints.requestCheckpoint(reservation, requestId, stored -> reporter.reportCheckpoint(stored, requestId));
+    }
+
+    private void handlePreparationResult(Reservation reservation) {
+        if (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED) {
+            reportStatus(reservation);
+        }
+    }
+
     void suspend(Reservation reservation) {
         if (reporter.isConfined(reservation)) {
             reportStatus(reservation);
@@ -279,7 +307,7 @@ public final class ExecutionSupervisor {
     }
 
     private void instructWorker(Reservation reservation) {
-        long executionId = reservation.getExecutionId();
+
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
             commands.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
         } else if (isStopping(reservation)) {
@@ -288,21 +316,7 @@ public final class ExecutionSupervisor {
             return;
         } else if (workers.isAvailable(reservation.getMachine())
                 && SiteLeases.allowsStart(context, siteLeases, reservation)) {
-            Machine machine = context.getSite().machines().get(reservation.getMachine());
-            Assignment.Builder assignment = Assignment.newBuilder()
-                    .setExecutionId(executionId)
-                    .setOrigin(reservation.getOrigin())
-                    .setSpec(reservation.getSpec())
-                    .setMachine(reservation.getMachine())
-                    .setMachineSlotCount(machine.acceleratorSlots())
-                    .addAllDevices(machine.describeDevices(reservation.getDeviceIdsList()))
-                    .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
-                    .setCheckpoint(reservation.getCheckpoint())
-                    .addAllExcludedSlots(health.listAvoidedSlots(reservation));
-            if (!context.isLocal(reservation.getOrigin())) {
-                assignment.setLease(siteLeases.getLeaseId(reservation));
-            }
-            commands.startExecution(assignment.build());
+            commands.startExecution(assignments.createStart(reservation));
         }
         scheduleRetry(reservation);
     }

@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
@@ -44,20 +45,44 @@ public final class Host {
         Reservation reservation = reservations.findByAttempt(origin, prepare.getAttempt());
         if (reservation == null) {
             context.sendGone(origin, prepare.getAttempt());
-        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_AWARDED) {
-            supervisor.update(reservation.toBuilder()
+            return;
+        }
+        boolean awarded = reservation.getState() == ReservationState.RESERVATION_STATE_AWARDED;
+        Reservation.Builder committed = reservation.toBuilder();
+        if (awarded) {
+            committed
                     .setState(ReservationState.RESERVATION_STATE_SUSPENDED)
-                    .setGenerationId(prepare.getLease().getLease().getGenerationId()));
-        } else {
-            supervisor.reportStatus(reservation);
+                    .setGenerationId(prepare.getLease().getLease().getGenerationId());
+        }
+        boolean revised = isNewRevision(committed, prepare);
+        if (revised) {
+            supervisor.prepare(committed
+                    .setPreparationRevision(prepare.getRevision())
+                    .setSpec(reservation.getSpec().toBuilder().setParameters(prepare.getParameters()))
+                    .setCheckpoint(prepare.getCheckpoint()));
+        } else if (awarded) {
+            context.writeReservation(committed);
+        }
+        // The end of its preparation answers a later revision.
+        if (awarded || !revised) {
+            supervisor.reportStatus(committed.build());
         }
     }
 
-    /** Replies with the stored checkpoint. */
+    /** A reservation with an epoch may have run, so its checkpoint may be newer than that of a delayed prepare. */
+    private boolean isNewRevision(Reservation.Builder reservation, Prepare prepare) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                && reservation.getEpoch() == 0
+                && prepare.getRevision() > reservation.getPreparationRevision()
+                && context.getLedger().hasFormat(Cutovers.FORMAT_VERSION);
+    }
+
     public void handleCheckpointRequest(String origin, CheckpointRequest request) {
         Reservation reservation = reservations.findByAttempt(origin, request.getAttempt());
         if (reservation == null) {
             context.sendGone(origin, request.getAttempt());
+        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
+            supervisor.requestCheckpoint(reservation, request.getId());
         } else {
             supervisor.reportStatus(reservation);
         }

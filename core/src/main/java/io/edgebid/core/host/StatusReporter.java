@@ -11,6 +11,7 @@ import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
@@ -34,6 +35,7 @@ final class StatusReporter {
     private final SiteLeaseHolder siteLeases;
     private final ExecutionTable executions;
     private final RelocationHolds relocations;
+    private final PreparationTable preparations;
     private final RestartBackoff backoff;
     private final PeerTable peers;
     private final ReservationTable reservations;
@@ -46,6 +48,7 @@ final class StatusReporter {
             SiteLeaseHolder siteLeases,
             ExecutionTable executions,
             RelocationHolds relocations,
+            PreparationTable preparations,
             RestartBackoff backoff,
             PeerTable peers) {
         this.peers = peers;
@@ -54,6 +57,7 @@ final class StatusReporter {
         this.siteLeases = siteLeases;
         this.executions = executions;
         this.relocations = relocations;
+        this.preparations = preparations;
         this.backoff = backoff;
         this.reservations = context.getLedger().getReservations();
     }
@@ -62,6 +66,20 @@ final class StatusReporter {
         if (!ReservationTable.isHold(reservation)) {
             context.send(reservation.getOrigin(), SiteMessage.newBuilder().setStatus(describe(reservation)));
         }
+    }
+
+    static String describeLostMachine(LeaderContext context, int machine) {
+        return "machine %d of site %s is silent or shutting down".formatted(machine, context.getSiteId());
+    }
+
+    /** Answers a request for a checkpoint with the reservation's. */
+    void reportCheckpoint(Reservation reservation, long requestId) {
+        PlacementStatus.Builder status = describe(reservation).setCheckpointRequestId(requestId);
+        long elapsedMs = Math.max(
+                status.getCheckpoint().getElapsedMs(),
+                reservation.getCheckpoint().getElapsedMs());
+        status.setCheckpoint(reservation.getCheckpoint().toBuilder().setElapsedMs(elapsedMs));
+        context.send(reservation.getOrigin(), SiteMessage.newBuilder().setStatus(status));
     }
 
     /** Reports an execution's first progress. Its record committed before it started, so only a history must wait. */
@@ -123,7 +141,20 @@ final class StatusReporter {
         PlacementStatus.Builder status = PlacementStatuses.describe(
                         reservation, progress == null ? null : progress.status(), obstacle)
                 .setProgressUnknown(progress == null && obstacle.isEmpty() && executions.isInherited(reservation));
+        if (isPrepared(reservation)) {
+            // The origin's own checkpoint is at least as new.
+            status.clearCheckpoint();
+            PreparationStatus preparation = preparations.findStatus(reservation);
+            if (preparation != null) {
+                status.setPreparation(preparation);
+            }
+        }
         return isConfined(reservation) ? status.setCheckpointError(CONFINED_ERROR) : status;
+    }
+
+    private static boolean isPrepared(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                && reservation.getPreparationRevision() != 0;
     }
 
     /** Returns why the task produces no results whatever its execution last reported, or an empty string. */
@@ -133,8 +164,7 @@ final class StatusReporter {
         }
         // Not the current absence: its end would go unreported if it began and ended between two ticks.
         if (absentMachines.contains(reservation.getMachine()) || workers.isShuttingDown(reservation.getMachine())) {
-            return "machine %d of site %s is silent or shutting down"
-                    .formatted(reservation.getMachine(), context.getSiteId());
+            return describeLostMachine(context, reservation.getMachine());
         }
         if (executions.isSuspending(reservation) || relocations.isHolding(reservation)) {
             return "it is stopping in order to move";
@@ -154,6 +184,9 @@ final class StatusReporter {
     /** Adds a running task's stored state, from which its origin can continue if this whole site is lost. */
     private PlacementStatus describeForRenewal(Reservation reservation, int taskCount) {
         PlacementStatus.Builder status = describe(reservation);
+        if (isPrepared(reservation)) {
+            return status.build();
+        }
         if (reservation.getCheckpoint().hasBlob()) {
             status.getCheckpointBuilder().setBlob(reservation.getCheckpoint().getBlob());
         }

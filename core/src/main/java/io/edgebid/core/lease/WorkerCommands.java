@@ -14,16 +14,18 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.TakeCheckpoint;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** The ordered commands in which a leader sends its workers their instructions and their leases. */
 public final class WorkerCommands {
-    /** A command's further starts are left out, as if they were lost. Sending them at once would flood the connection. */
+    /** A command's further starts and preparations are left out, as if they were lost. Sending them at once would flood the connection. */
     private static final int MAX_START_BYTES = 2 << 20;
 
     private final LeaderContext context;
@@ -31,7 +33,7 @@ public final class WorkerCommands {
     private final Map<Integer, WorkerSession> sessionsByNode;
     private final List<WorkerSession> sessionsByMachine;
     private final List<WorkerSession> sessionsWithCommand = new ArrayList<>();
-    private final Map<WorkerSession, WorkerCommand.Builder> suspensions = new LinkedHashMap<>();
+    private final Map<WorkerSession, WorkerCommand.Builder> immediateCommands = new LinkedHashMap<>();
     private long sequenceNumber;
 
     WorkerCommands(
@@ -48,8 +50,7 @@ public final class WorkerCommands {
     /** The caller repeats this until the worker reports the execution. */
     public void startExecution(Assignment assignment) {
         WorkerSession session = sessionsByMachine.get(assignment.getMachine());
-        session.startBytes += FrameLimits.computeElementBytes(assignment);
-        if (session.startBytes > MAX_START_BYTES) {
+        if (!reserveBytes(session, assignment)) {
             return;
         }
         if (assignment.hasLease()) {
@@ -59,12 +60,26 @@ public final class WorkerCommands {
         getCommand(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
     }
 
+    /** The caller repeats this until the worker has accepted the revision. */
+    public void prepareExecution(Assignment assignment) {
+        WorkerSession session = sessionsByMachine.get(assignment.getMachine());
+        if (reserveBytes(session, assignment)) {
+            getCommand(session).addPreparations(assignment);
+        }
+    }
+
+    public void requestCheckpoint(Reservation reservation, long requestId) {
+        getImmediateCommand(sessionsByMachine.get(reservation.getMachine()))
+                .addCheckpointRequests(TakeCheckpoint.newBuilder()
+                        .setExecutionId(reservation.getExecutionId())
+                        .setId(requestId));
+    }
+
     public void stopExecution(Reservation reservation, StopReason reason) {
         WorkerSession session = sessionsByMachine.get(reservation.getMachine());
         expectReport(session);
-        WorkerCommand.Builder command = reason == StopReason.STOP_REASON_SUSPENDED
-                ? suspensions.computeIfAbsent(session, _ -> WorkerCommand.newBuilder())
-                : getCommand(session);
+        WorkerCommand.Builder command =
+                reason == StopReason.STOP_REASON_SUSPENDED ? getImmediateCommand(session) : getCommand(session);
         command.addStops(StopExecution.newBuilder()
                 .setExecutionId(reservation.getExecutionId())
                 .setReason(reason));
@@ -81,12 +96,12 @@ public final class WorkerCommands {
                 toFrame(report.getIncarnation(), WorkerCommand.newBuilder().setReleaseAcknowledged(true)));
     }
 
-    /** Returns the commands that suspend tasks. A suspension depends on no record, so it need not wait for a commit. */
-    public List<Output.NodeFrame> takeSuspensions() {
+    /** Returns the suspensions and checkpoint requests. They depend on no record, so they need not wait for a commit. */
+    public List<Output.NodeFrame> takeImmediateFrames() {
         List<Output.NodeFrame> frames = new ArrayList<>();
-        suspensions.forEach((session, command) -> frames.add(new Output.NodeFrame(
+        immediateCommands.forEach((session, command) -> frames.add(new Output.NodeFrame(
                 session.node, toFrame(session.incarnation, command).build())));
-        suspensions.clear();
+        immediateCommands.clear();
         return frames;
     }
 
@@ -94,14 +109,19 @@ public final class WorkerCommands {
         return !sessionsWithCommand.isEmpty();
     }
 
-    /** Sends each worker one command with everything decided for it since the last call. */
-    public void flush() {
+    /**
+     * Sends each worker one command with everything decided for it since the last call.
+     *
+     * @param preparationLister lists the hold ids of the preparations that a node may keep
+     */
+    public void flush(IntFunction<List<Long>> preparationLister) {
         for (WorkerSession session : sessionsWithCommand) {
             WorkerCommand.Builder command = requireNonNull(session.command);
             if (session.registered) {
                 if (command.getWorkerLeaseNanos() > 0) {
                     addGrant(session, command);
                 }
+                command.addAllPreparedHoldIds(preparationLister.apply(session.node));
                 sequenceNumber++;
                 context.sendToNode(
                         session.node, toFrame(session.incarnation, command.setSequenceNumber(sequenceNumber)));
@@ -131,6 +151,15 @@ public final class WorkerCommands {
                         SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(durationNanos));
             }
         }
+    }
+
+    private static boolean reserveBytes(WorkerSession session, Assignment assignment) {
+        session.startBytes += FrameLimits.computeElementBytes(assignment);
+        return session.startBytes <= MAX_START_BYTES;
+    }
+
+    private WorkerCommand.Builder getImmediateCommand(WorkerSession session) {
+        return immediateCommands.computeIfAbsent(session, _ -> WorkerCommand.newBuilder());
     }
 
     private void expectReport(WorkerSession session) {

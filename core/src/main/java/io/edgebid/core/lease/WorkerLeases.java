@@ -174,6 +174,12 @@ public final class WorkerLeases {
         return null;
     }
 
+    /** Returns whether the machine's worker has reported a release that ignores the commands of {@code formatVersion}. */
+    public boolean lacksFormat(int machine, int formatVersion) {
+        WorkerSession session = sessionsByMachine.get(machine);
+        return session.reportReceiptNanos != Timing.NEVER && session.formatVersion < formatVersion;
+    }
+
     public int getMaxSlotsPerExecution(int machine) {
         return sessionsByMachine.get(machine).maxSlotsPerExecution;
     }

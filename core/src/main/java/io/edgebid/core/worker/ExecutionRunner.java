@@ -8,6 +8,7 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.TakeCheckpoint;
 import io.edgebid.core.worker.HeldLeases.SiteLease;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ final class ExecutionRunner {
 
     private final TaskExecutor executor;
     private final HeldLeases leases;
+    private final PreparationRunner preparations;
     private final BlobStore blobs;
     private final ExecutionListener listener;
     private final LongConsumer onChanged;
@@ -50,11 +52,13 @@ final class ExecutionRunner {
     ExecutionRunner(
             TaskExecutor executor,
             HeldLeases leases,
+            PreparationRunner preparations,
             BlobStore blobs,
             ExecutionListener listener,
             LongConsumer onChanged) {
         this.executor = executor;
         this.leases = leases;
+        this.preparations = preparations;
         this.blobs = blobs;
         this.listener = listener;
         this.onChanged = onChanged;
@@ -105,6 +109,15 @@ final class ExecutionRunner {
 
     void startExecution(Assignment assignment, long nowNanos) {
         startExecution(assignment, null, nowNanos);
+    }
+
+    void takeCheckpoint(TakeCheckpoint request, long nowNanos) {
+        RunningExecution execution = running.get(request.getExecutionId());
+        if (execution != null && execution.stopReason == null) {
+            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
+            execution.requestCheckpoint(
+                    request.getId(), nowNanos, takenNanos -> handleCheckpoint(request.getExecutionId(), takenNanos));
+        }
     }
 
     void forgetExecution(long executionId, long nowNanos) {
@@ -171,17 +184,24 @@ final class ExecutionRunner {
                 return;
             }
             deferredStarts.remove(executionId);
-            TaskExecutor.Execution started = executor.start(
-                    resolved,
-                    nowNanos,
-                    leases.getExpiryNanos(siteLease),
-                    changeNanos -> handleChange(executionId, changeNanos));
+            PreparedExecution prepared = preparations.takePreparation(assignment);
+            boolean almostReady = prepared != null && prepared.isPrepared();
+            long expiryNanos = leases.getExpiryNanos(siteLease);
+            LongConsumer onExecutionChanged = changeNanos -> handleChange(executionId, changeNanos);
+            TaskExecutor.Execution started = prepared == null
+                    ? executor.start(resolved, nowNanos, expiryNanos, onExecutionChanged)
+                    : prepared.start(resolved, nowNanos, expiryNanos, onExecutionChanged);
             CheckpointWriter checkpoints = new CheckpointWriter(
-                    blobs, leases::areBlobsAccepted, endNanos -> handleWrite(executionId, endNanos));
+                    blobs, leases::areBlobsAccepted, endNanos -> handleCheckpoint(executionId, endNanos));
             execution = new RunningExecution(assignment, started, siteLease, checkpoints, nowNanos);
             running.put(executionId, execution);
             trackExpiry(execution);
             listener.onExecutionStarted(assignment, nowNanos);
+            if (almostReady && started.getProgress().phase() == ExecutionPhase.EXECUTION_PHASE_STARTED) {
+                // Its first status waits for its readiness, or for the next step, so that the origin hears of both at
+                // once.
+                return;
+            }
         }
         queueStatus(execution, nowNanos);
     }
@@ -249,11 +269,11 @@ final class ExecutionRunner {
         onChanged.accept(nowNanos);
     }
 
-    private void handleWrite(long executionId, long nowNanos) {
+    private void handleCheckpoint(long executionId, long nowNanos) {
         stopExpired(nowNanos);
         RunningExecution execution = running.get(executionId);
         if (execution != null && !removeIfEnded(execution, nowNanos)) {
-            changes.add(execution.describeProgress(/* withState= */ true));
+            changes.add(execution.describeCheckpoint(nowNanos));
         }
         onChanged.accept(nowNanos);
     }

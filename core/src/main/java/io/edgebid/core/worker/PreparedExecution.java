@@ -15,6 +15,11 @@ public interface PreparedExecution {
     /** Returns whether the model is loaded and the state of the latest {@link #update} is restored. */
     boolean isPrepared();
 
+    /** Returns whether restoring state takes this task time, so that a newer checkpoint would shorten its start. */
+    default boolean requiresCatchUp() {
+        return true;
+    }
+
     /** Returns why it can never be started, or an empty string. */
     String getFailure();
 

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's state for an execution that has started and not yet ended. */
@@ -33,6 +34,11 @@ final class RunningExecution {
     private long revision;
     private boolean ended;
     private boolean hasBeenReady;
+    private boolean described;
+    private long requestId;
+    private long answeredRequestId;
+    /** The executor's reply to {@link #requestId}, until it is written. */
+    private @Nullable ByteString requestedState;
     /** The progress that {@link #revision} stands for. */
     private TaskExecutor.Progress revisedProgress;
 
@@ -70,10 +76,10 @@ final class RunningExecution {
         return runningTime.getElapsedMs() >= assignment.getSpec().getDurationMs();
     }
 
-    /** Returns whether the next status would have a new revision, or be the first after it became ready. */
+    /** Returns whether the next status would have a new revision, or be its first, or the first after it became ready. */
     boolean hasChanged() {
         TaskExecutor.Progress progress = getProgress();
-        return isNewRevision(progress) || isFirstReadiness(progress);
+        return !described || isNewRevision(progress) || isFirstReadiness(progress);
     }
 
     /** Returns true once, when the execution is first ready. */
@@ -98,7 +104,33 @@ final class RunningExecution {
         return describeProgress(checkpointDue);
     }
 
+    /** {@code onTaken} gets the time once {@link #describeCheckpoint} is worth calling. A repeated id takes no new state. */
+    void requestCheckpoint(long id, long nowNanos, LongConsumer onTaken) {
+        if (id == answeredRequestId) {
+            onTaken.accept(nowNanos);
+        } else if (id != requestId) {
+            requestId = id;
+            requestedState = null;
+            execution.requestCheckpoint(nowNanos, takenNanos -> {
+                if (id == requestId) {
+                    requestedState = getProgress().state();
+                    onTaken.accept(takenNanos);
+                }
+            });
+        }
+    }
+
+    /** Returns a status with the newest written state, and writes the requested one if that is not it yet. */
+    ExecutionStatus describeCheckpoint(long nowNanos) {
+        if (requestedState != null && !ended && checkpoints.takeState(requestedState, nowNanos)) {
+            requestedState = null;
+            answeredRequestId = requestId;
+        }
+        return describeProgress(/* withState= */ true);
+    }
+
     ExecutionStatus describeProgress(boolean withState) {
+        described = true;
         TaskExecutor.Progress progress = getProgress();
         if (isNewRevision(progress)) {
             revisedProgress = progress;
@@ -110,6 +142,7 @@ final class RunningExecution {
                         withState
                                 ? checkpoints.createCheckpoint(runningTime)
                                 : runningTime.createCheckpoint(ByteString.EMPTY))
+                .setCheckpointRequestId(withState ? answeredRequestId : 0)
                 .setEndpoint(progress.endpoint())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();

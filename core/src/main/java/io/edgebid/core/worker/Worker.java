@@ -20,6 +20,7 @@ public final class Worker {
     private final TaskExecutor executor;
     private final Consumer<WorkerReport> reportSender;
     private final HeldLeases leases;
+    private final PreparationRunner preparations;
     private final ExecutionRunner executions;
     private long heartbeatNanos = Timing.NEVER;
     private long commandNanos = Timing.NEVER;
@@ -40,7 +41,8 @@ public final class Worker {
         this.reportSender = reportSender;
         executor.getModelStore().setListener(listener::onModelChanged);
         this.leases = new HeldLeases(executor.getKillMarginNanos());
-        this.executions = new ExecutionRunner(executor, leases, blobs, listener, this::reportChanges);
+        this.preparations = new PreparationRunner(executor, blobs, this::reportChanges);
+        this.executions = new ExecutionRunner(executor, leases, preparations, blobs, listener, this::reportChanges);
     }
 
     public boolean hasLease(long nowNanos) {
@@ -69,6 +71,10 @@ public final class Worker {
     /** Does one unit of work for every task. Called every {@link #STEP_INTERVAL}. */
     public void step(long nowNanos) {
         executions.step(nowNanos);
+        if (!hasLease(nowNanos)) {
+            // No leader may be left to cancel them.
+            preparations.retainPreparations(List.of());
+        }
         if (nowNanos - heartbeatNanos > Timing.WORKER_HEARTBEAT_INTERVAL - STEP_INTERVAL / 2) {
             leases.removeExpired(nowNanos);
             sendHeartbeat(nowNanos);
@@ -84,13 +90,14 @@ public final class Worker {
         // A release must not overtake a final checkpoint. The list shrinks to one part as the leader records them.
         WorkerReport.Builder heartbeat =
                 createReport(nowNanos).setHeartbeat(true).setLeaseReleased(isReleased() && parts.size() <= 1);
-        if (parts.isEmpty()) {
-            reportSender.accept(heartbeat.build());
-        }
+
         sendReports(heartbeat, parts);
     }
 
     private void sendReports(WorkerReport.Builder header, List<List<ExecutionStatus>> parts) {
+        if (parts.isEmpty()) {
+            reportSender.accept(header.build());
+        }
         parts.forEach(part ->
                 reportSender.accept(header.clone().addAllExecutions(part).build()));
     }
@@ -122,6 +129,7 @@ public final class Worker {
         if (command.getTerm() > term || command.getSequenceNumber() > sequenceNumber) {
             applyOrderedCommand(command, nowNanos);
         }
+        command.getCheckpointRequestsList().forEach(request -> executions.takeCheckpoint(request, nowNanos));
         reportChanges(nowNanos);
     }
 
@@ -130,10 +138,15 @@ public final class Worker {
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         leases.applyGrant(command);
+        // Before the starts, which may need the slots of a released reservation.
+        preparations.retainPreparations(command.getPreparedHoldIdsList());
         command.getStartsList().forEach(assignment -> executions.startExecution(assignment, nowNanos));
         if (command.getStartsCount() > 0 && !executions.hasChanges() && executions.hasDeferredStarts()) {
             // Or the leader would take this worker for silent.
             reportSender.accept(createReport(nowNanos).build());
+        }
+        if (hasLease(nowNanos)) {
+            command.getPreparationsList().forEach(assignment -> preparations.prepareExecution(assignment, nowNanos));
         }
         command.getForgetExecutionIdsList().forEach(executionId -> executions.forgetExecution(executionId, nowNanos));
     }
@@ -155,7 +168,7 @@ public final class Worker {
     }
 
     private void reportChanges(long nowNanos) {
-        if (!executions.hasChanges()) {
+        if (!executions.hasChanges() && !preparations.hasChanges()) {
             return;
         }
         if (isReleased()) {
@@ -173,6 +186,7 @@ public final class Worker {
                 .setSentNanos(nowNanos)
                 .setFormatVersion(Ledger.FORMAT_VERSION)
                 .setShuttingDown(shuttingDown)
+                .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())
                 .setMaxSlotsPerExecution(executor.getMaxSlotsPerExecution())

@@ -1,10 +1,12 @@
 package io.edgebid.lab.simulation;
 
+import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.ModelStore;
+import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
@@ -18,7 +20,9 @@ import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a node's simulated executions behave as real processes: slow to stop, limited, and liable to fail. */
 public final class ProcessModel {
@@ -31,6 +35,7 @@ public final class ProcessModel {
     private List<ModelServerLimits> modelServers = List.of();
     private boolean runsProcesses;
     private FaultInjector faults = (_, _) -> Fault.NONE;
+    private ToLongFunction<Assignment> preparationFailureDelays = _ -> Fault.NEVER;
     private Predicate<TaskSpec> isSourceOffline = _ -> false;
     private SimulatedStates.Sizer sizer = SimulatedStates.Sizer.FINAL_ONLY;
     private BiFunction<Assignment, Execution, Execution> observer = (_, execution) -> execution;
@@ -62,7 +67,7 @@ public final class ProcessModel {
         this.modelServers = modelServers;
     }
 
-    /** Makes the node report a process executor, so that its site's tasks are never given to a node without one. */
+    /** Makes the node report a process executor, whose one-task commands cannot be prepared. */
     public void setRunsProcesses(boolean runsProcesses) {
         this.runsProcesses = runsProcesses;
     }
@@ -70,6 +75,11 @@ public final class ProcessModel {
     /** Applies to each execution that starts from now on. */
     public void setFaults(FaultInjector faults) {
         this.faults = faults;
+    }
+
+    /** Each preparation from now on fails that many nanoseconds after its creation, unless it is {@link Fault#NEVER}. */
+    public void setPreparationFailures(ToLongFunction<Assignment> preparationFailureDelays) {
+        this.preparationFailureDelays = preparationFailureDelays;
     }
 
     /** Every execution, running or new, fails while the source of its task, such as a camera, is offline. */
@@ -91,7 +101,13 @@ public final class ProcessModel {
 
     TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
         SimulatedExecutor executor = new SimulatedExecutor(
+                loop,
                 new FaultInjector() {
+                    @Override
+                    public long choosePreparationFailureDelayNanos(Assignment assignment) {
+                        return preparationFailureDelays.applyAsLong(assignment);
+                    }
+
                     @Override
                     public Fault chooseFault(Assignment assignment, List<Integer> slots) {
                         return faults.chooseFault(assignment, slots);
@@ -135,15 +151,65 @@ public final class ProcessModel {
             }
 
             @Override
-            public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded) {
-                Execution execution =
-                        observer.apply(assignment, executor.start(assignment, nowNanos, expiryNanos, onEnded));
+            public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {
+                return wrapExecution(
+                        assignment, executor.start(assignment, nowNanos, expiryNanos, onChanged), onChanged);
+            }
+
+            @Override
+            public @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
+                return runsProcesses
+                        ? null
+                        : new WrappedPreparation(
+                                executor.prepare(assignment, nowNanos, onChanged), this::wrapExecution);
+            }
+
+            private Execution wrapExecution(Assignment assignment, Execution started, LongConsumer onChanged) {
+                Execution execution = observer.apply(assignment, started);
                 return maxStopNanos == 0
                         ? execution
                         : new SlowExecution(
-                                execution, loop, () -> random.nextLong(minStopNanos, maxStopNanos), onEnded);
+                                execution, loop, () -> random.nextLong(minStopNanos, maxStopNanos), onChanged);
             }
         };
+    }
+
+    private interface ExecutionWrapper {
+        Execution wrapExecution(Assignment assignment, Execution started, LongConsumer onChanged);
+    }
+
+    private record WrappedPreparation(PreparedExecution preparation, ExecutionWrapper wrapper)
+            implements PreparedExecution {
+        @Override
+        public void update(ByteString state, long nowNanos) {
+            preparation.update(state, nowNanos);
+        }
+
+        @Override
+        public boolean isPrepared() {
+            return preparation.isPrepared();
+        }
+
+        @Override
+        public boolean requiresCatchUp() {
+            return preparation.requiresCatchUp();
+        }
+
+        @Override
+        public String getFailure() {
+            return preparation.getFailure();
+        }
+
+        @Override
+        public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {
+            return wrapper.wrapExecution(
+                    assignment, preparation.start(assignment, nowNanos, expiryNanos, onChanged), onChanged);
+        }
+
+        @Override
+        public void cancel() {
+            preparation.cancel();
+        }
     }
 
     private record SlowExecution(Execution execution, EventLoop loop, LongSupplier stopNanos, LongConsumer onEnded)
@@ -156,6 +222,16 @@ public final class ProcessModel {
         @Override
         public Progress getProgress() {
             return execution.getProgress();
+        }
+
+        @Override
+        public boolean isWorking() {
+            return execution.isWorking();
+        }
+
+        @Override
+        public void requestCheckpoint(long nowNanos, LongConsumer onTaken) {
+            execution.requestCheckpoint(nowNanos, onTaken);
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** Gives a city's tasks periodic checkpoints, and records the state that each execution starts from and reaches. */
 public final class StateRecorder {
@@ -106,6 +107,14 @@ public final class StateRecorder {
         @Override
         public boolean isWorking() {
             return execution.isWorking();
+        }
+
+        @Override
+        public void requestCheckpoint(long nowNanos, LongConsumer onTaken) {
+            execution.requestCheckpoint(nowNanos, takenNanos -> {
+                recordState();
+                onTaken.accept(takenNanos);
+            });
         }
 
         @Override

@@ -132,7 +132,8 @@ class DrainReadinessTest extends AbstractProtocolTest {
         assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getLoadingTaskCount())
                 .isEqualTo(300);
 
-        city.advanceMillis(600_000);
+        // Each wave also prefills its transcripts, for up to 3.3 s.
+        city.advanceMillis(633_000);
         assertThat(isDone(DrainRequest.newBuilder())).isTrue();
     }
 

@@ -9,6 +9,11 @@ import java.util.List;
 public interface FaultInjector {
     Fault chooseFault(Assignment assignment, List<Integer> slots);
 
+    /** Returns how long after its creation a preparation fails, or {@link Fault#NEVER}. */
+    default long choosePreparationFailureDelayNanos(Assignment assignment) {
+        return Fault.NEVER;
+    }
+
     /** Asked at each step. An execution fails once the input of its task is missing. */
     default boolean isSourceOffline(TaskSpec spec) {
         return false;

@@ -1,56 +1,52 @@
 package io.edgebid.node.executor;
 
-import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_READY;
-import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
-import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
-
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.ModelStore;
+import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import io.edgebid.node.platform.EventLoop;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Simulates inference by computing, from a {@link WorkProfile}, how many results are due. Tasks on one machine share
  * a model for as long as any of them runs.
  */
 public final class SimulatedExecutor implements TaskExecutor {
-    private static final Logger LOG = LoggerFactory.getLogger(SimulatedExecutor.class);
 
     private final SimulatedModels models = new SimulatedModels();
     private final SlotAllocator slotAllocator = new SlotAllocator();
+    private final EventLoop loop;
     private final FaultInjector faults;
     private final SimulatedStates.Sizer sizer;
 
-    public SimulatedExecutor() {
-        this((_, _) -> Fault.NONE);
+    public SimulatedExecutor(EventLoop loop) {
+        this(loop, (_, _) -> Fault.NONE, SimulatedStates.Sizer.FINAL_ONLY);
     }
 
-    public SimulatedExecutor(FaultInjector faults) {
-        this(faults, SimulatedStates.Sizer.FINAL_ONLY);
-    }
-
-    public SimulatedExecutor(FaultInjector faults, SimulatedStates.Sizer sizer) {
+    public SimulatedExecutor(EventLoop loop, FaultInjector faults, SimulatedStates.Sizer sizer) {
+        this.loop = loop;
         this.faults = faults;
         this.sizer = sizer;
     }
 
     @Override
-    public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded) {
-        // A simulation needs no device, so a task with too many slots to list runs without indexes.
-        if (assignment.getSpec().getAcceleratorSlots() > SlotAllocator.MAX_SLOTS_PER_EXECUTION) {
-            return new SimulatedExecution(assignment, List.of(), nowNanos);
-        }
+    public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {
         try {
-            return new SimulatedExecution(assignment, slotAllocator.allocate(assignment), nowNanos);
+            return startExecution(assignment, createInstance(assignment, nowNanos), nowNanos, onChanged);
         } catch (StartException e) {
             return e.toExecution();
+        }
+    }
+
+    @Override
+    public PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
+        try {
+            return new Preparation(assignment, createInstance(assignment, nowNanos), nowNanos, onChanged);
+        } catch (StartException e) {
+            return new FailedPreparation(e.toExecution());
         }
     }
 
@@ -59,109 +55,78 @@ public final class SimulatedExecutor implements TaskExecutor {
         return models;
     }
 
-    private static long readResultCount(Assignment assignment) {
-        ByteString state = assignment.getCheckpoint().getState();
-        OptionalLong resultCount = SimulatedStates.readResultCount(state);
-        if (resultCount.isEmpty() && !state.isEmpty()) {
-            // Results can be recomputed, whereas an exception would stop every machine that gets this task.
-            LOG.warn(
-                    "Execution {} starts from the beginning: its checkpoint of {} bytes is not that of a simulated task",
-                    assignment.getExecutionId(),
-                    state.size());
-        }
-        return resultCount.orElse(0);
+    private SimulatedInstance createInstance(Assignment assignment, long nowNanos) throws StartException {
+        // A simulation needs no device, so a task with too many slots to list runs without indexes.
+        List<Integer> slots = assignment.getSpec().getAcceleratorSlots() > SlotAllocator.MAX_SLOTS_PER_EXECUTION
+                ? List.of()
+                : slotAllocator.allocate(assignment);
+        return new SimulatedInstance(
+                WorkProfile.of(assignment.getSpec()),
+                models.acquireModel(assignment, nowNanos),
+                slots,
+                () -> slotAllocator.release(assignment.getMachine(), slots));
     }
 
-    private final class SimulatedExecution implements Execution {
-        private final TaskSpec spec;
-        private final WorkProfile profile;
-        private final int machine;
-        private final SimulatedModels.Model model;
-        private final List<Integer> slots;
-        private final Fault fault;
-        private final long initialResultCount;
+    private Execution startExecution(
+            Assignment assignment, SimulatedInstance instance, long nowNanos, LongConsumer onChanged) {
+        instance.restoreState(assignment.getCheckpoint().getState(), nowNanos);
+        notifyAt(instance.getReadyNanos(), nowNanos, onChanged);
+        return new SimulatedExecution(assignment, instance, faults, sizer, nowNanos);
+    }
+
+    private void notifyAt(long dueNanos, long nowNanos, LongConsumer onChanged) {
+        if (dueNanos > nowNanos) {
+            loop.schedule(dueNanos - nowNanos, () -> onChanged.accept(loop.nanoTime()));
+        }
+    }
+
+    private final class Preparation implements PreparedExecution {
+        private final SimulatedInstance instance;
+        private final LongConsumer onChanged;
         private final long startNanos;
-        private final long workStartNanos;
-        private long advancedNanos;
-        private long emittedResultCount;
-        private Progress progress;
+        private final long failureDelayNanos;
 
-        SimulatedExecution(Assignment assignment, List<Integer> slots, long nowNanos) {
-            this.slots = slots;
-            spec = assignment.getSpec();
-            profile = WorkProfile.of(spec);
-            machine = assignment.getMachine();
-            model = models.acquireModel(assignment, nowNanos);
-            fault = faults.chooseFault(assignment, slots);
-            initialResultCount = readResultCount(assignment);
-            startNanos = nowNanos;
-            workStartNanos =
-                    Math.max(nowNanos, model.getLoadedNanos()) + profile.computeResumeNanos(initialResultCount);
-            advancedNanos = nowNanos;
-            progress = new Progress(EXECUTION_PHASE_STARTED, slots, ByteString.EMPTY);
-            updateReadiness();
+        Preparation(Assignment assignment, SimulatedInstance instance, long nowNanos, LongConsumer onChanged) {
+            this.instance = instance;
+            this.onChanged = onChanged;
+            this.startNanos = nowNanos;
+            this.failureDelayNanos = faults.choosePreparationFailureDelayNanos(assignment);
+            if (failureDelayNanos != Fault.NEVER) {
+                notifyAt(nowNanos + failureDelayNanos, nowNanos, onChanged);
+            }
+            update(assignment.getCheckpoint().getState(), nowNanos);
         }
 
         @Override
-        public void advance(long nowNanos, long expiryNanos) {
-            advancedNanos = nowNanos;
-            if (nowNanos - startNanos >= fault.failureDelayNanos() || faults.isSourceOffline(spec)) {
-                end("a simulated fault ended it");
-            } else {
-                updateReadiness();
-                updateState();
-            }
+        public void update(ByteString state, long nowNanos) {
+            instance.restoreState(state, nowNanos);
+            notifyAt(instance.getReadyNanos(), nowNanos, onChanged);
         }
 
         @Override
-        public Progress getProgress() {
-            return progress;
+        public boolean isPrepared() {
+            return instance.isReady(loop.nanoTime());
         }
 
         @Override
-        public void stop() {
-            end("");
+        public boolean requiresCatchUp() {
+            return instance.getProfile().prefillNanosPerToken() > 0;
         }
 
-        private void updateReadiness() {
-            boolean ready = model.isLoaded(advancedNanos) && advancedNanos - startNanos < fault.notReadyDelayNanos();
-            if (ready && progress.phase() == EXECUTION_PHASE_STARTED) {
-                progress = new Progress(EXECUTION_PHASE_READY, slots, progress.state());
-            } else if (!ready && progress.phase() == EXECUTION_PHASE_READY) {
-                progress = new Progress(
-                        EXECUTION_PHASE_STARTED, slots, progress.state(), "", "a simulated fault stalled it", "", "");
-            }
+        @Override
+        public String getFailure() {
+            return loop.nanoTime() - startNanos >= failureDelayNanos ? "a simulated fault ended its preparation" : "";
         }
 
-        /** Emits a periodic checkpoint. */
-        private void updateState() {
-            if (progress.phase() != EXECUTION_PHASE_READY) {
-                return;
-            }
-            long resultCount = countResults();
-            int size = sizer.chooseSize(spec, resultCount);
-            if (size > 0 && resultCount != emittedResultCount) {
-                emittedResultCount = resultCount;
-                progress = new Progress(
-                        EXECUTION_PHASE_READY, slots, SimulatedStates.createState(spec, resultCount, size));
-            }
+        @Override
+        public Execution start(
+                Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onExecutionChanged) {
+            return startExecution(assignment, instance, nowNanos, onExecutionChanged);
         }
 
-        private long countResults() {
-            long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
-            return profile.countResults(
-                    profile.computeWorkNanos(initialResultCount) + Math.max(0, workEndNanos - workStartNanos));
-        }
-
-        private void end(String failure) {
-            if (progress.hasEnded()) {
-                return;
-            }
-            model.release(advancedNanos);
-            slotAllocator.release(machine, slots);
-            long resultCount = countResults();
-            ByteString state = SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
-            progress = new Progress(EXECUTION_PHASE_STOPPED, slots, state, "", "", "", failure);
+        @Override
+        public void cancel() {
+            instance.release(loop.nanoTime());
         }
     }
 }

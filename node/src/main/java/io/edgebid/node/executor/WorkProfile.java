@@ -69,10 +69,17 @@ record WorkProfile(
         return cycleIndex * getCycleNanos() + getPrefillNanos() + resultsInCycle * nanosPerResult;
     }
 
-    /** Returns the time to prefill the transcript again, which is faster than transferring its key-value cache. */
-    long computeResumeNanos(long resultCount) {
-        long transcriptTokenCount = Math.ceilDiv(resultCount, resultsPerCycle) * promptTokenCount + resultCount;
-        return Math.min(transcriptTokenCount, CONTEXT_TOKEN_COUNT) * prefillNanosPerToken;
+    /**
+     * Returns the time to prefill the transcript between two counts of results again, which is faster than transferring
+     * its key-value cache.
+     */
+    long computePrefillNanos(long fromResultCount, long toResultCount) {
+        return Math.min(countTokens(toResultCount) - countTokens(fromResultCount), CONTEXT_TOKEN_COUNT)
+                * prefillNanosPerToken;
+    }
+
+    private long countTokens(long resultCount) {
+        return Math.ceilDiv(resultCount, resultsPerCycle) * promptTokenCount + resultCount;
     }
 
     private long getPrefillNanos() {

@@ -225,7 +225,7 @@ public final class NodeServer {
     private TaskExecutor createExecutor() throws IOException {
         ProcessExecutorConfig processes = config.declared().processExecutor();
         if (processes == null) {
-            return new SimulatedExecutor();
+            return new SimulatedExecutor(loop);
         }
         String host = requireNonNull(config.peers().get(id)).address().getHostString();
         List<Path> privatePaths = Stream.of(

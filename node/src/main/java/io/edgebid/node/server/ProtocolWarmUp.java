@@ -128,7 +128,7 @@ final class ProtocolWarmUp implements EventLoop {
                         new Node(
                                 new NodeSettings(id, directory, policy),
                                 platform,
-                                new SimulatedExecutor(),
+                                new SimulatedExecutor(this),
                                 recorded
                                         ? new RunRecorder(site.id(), this, Timing::toMicros, new RecordFiles())
                                         : new NodeObserver() {}));

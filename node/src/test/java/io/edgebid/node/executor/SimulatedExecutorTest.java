@@ -10,6 +10,7 @@ import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import io.edgebid.node.platform.ManualEventLoop;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,8 @@ class SimulatedExecutorTest {
     private static final TaskSpec CAMERA = createSpec(TaskKind.TASK_KIND_CAMERA, 6_144);
     private static final TaskSpec CHAT = createSpec(TaskKind.TASK_KIND_CHAT, 24_576);
 
-    private final SimulatedExecutor executor = new SimulatedExecutor();
+    private final ManualEventLoop loop = new ManualEventLoop();
+    private final SimulatedExecutor executor = new SimulatedExecutor(loop);
 
     @Test
     void producesNothingUntilTheModelHasLoaded() {
@@ -93,8 +95,10 @@ class SimulatedExecutorTest {
 
     @Test
     void assignsExcludedSlotsLastAndInjectsFaultsBySlot() {
-        SimulatedExecutor faulty =
-                new SimulatedExecutor((_, slots) -> slots.contains(1) ? new Fault(3 * SECOND, 4 * SECOND) : Fault.NONE);
+        SimulatedExecutor faulty = new SimulatedExecutor(
+                loop,
+                (_, slots) -> slots.contains(1) ? new Fault(3 * SECOND, 4 * SECOND) : Fault.NONE,
+                SimulatedStates.Sizer.FINAL_ONLY);
         Assignment assignment = Assignment.newBuilder()
                 .setSpec(CAMERA.toBuilder().setAcceleratorSlots(1))
                 .setMachineSlotCount(3)

@@ -45,7 +45,7 @@ class NodeTest {
                 new NodeSettings(new NodeId("harbor", 0), new Directory(List.of(site)), NegotiationPolicy.DEFAULT),
                 new Platform(
                         new ManualEventLoop(), network, new MemoryDisk(), new SplittableRandom(1), fatalErrors::add),
-                new SimulatedExecutor(),
+                new SimulatedExecutor(new ManualEventLoop()),
                 new NodeObserver() {});
         Frame notice = Frame.newBuilder()
                 .setLeaderNotice(LeaderNotice.newBuilder().setTerm(1))

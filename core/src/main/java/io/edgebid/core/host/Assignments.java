@@ -1,0 +1,45 @@
+package io.edgebid.core.host;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseHolder;
+import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.Reservation;
+
+/** What a worker is told about a reservation. */
+record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, HealthMonitor health) {
+    Assignment createStart(Reservation reservation) {
+        Assignment.Builder assignment = describeTask(reservation)
+                .setExecutionId(reservation.getExecutionId())
+                .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
+        if (!context.isLocal(reservation.getOrigin())) {
+            assignment.setLease(siteLeases.getLeaseId(reservation));
+        }
+        return assignment.build();
+    }
+
+    /** {@code target} is the reservation that has the capacity, which for a move between two machines is not the task's. */
+    Assignment createPreparation(Reservation reservation, Reservation target, long revision) {
+        return describeTask(reservation.toBuilder()
+                        .setMachine(target.getMachine())
+                        .clearDeviceIds()
+                        .addAllDeviceIds(target.getDeviceIdsList())
+                        .build())
+                .setRevision(revision)
+                .build();
+    }
+
+    private Assignment.Builder describeTask(Reservation reservation) {
+        Machine machine = context.getSite().machines().get(reservation.getMachine());
+        return Assignment.newBuilder()
+                .setHoldId(reservation.getHoldId())
+                .setOrigin(reservation.getOrigin())
+                .setSpec(reservation.getSpec())
+                .setMachine(reservation.getMachine())
+                .setMachineSlotCount(machine.acceleratorSlots())
+                .addAllDevices(machine.describeDevices(reservation.getDeviceIdsList()))
+                .setCheckpoint(reservation.getCheckpoint())
+                .addAllExcludedSlots(health.listAvoidedSlots(reservation));
+    }
+}

@@ -1,0 +1,179 @@
+package io.edgebid.core.worker;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.PreparationStatus;
+import io.edgebid.core.proto.WorkerPreparation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's preparations, by hold id. Each lasts until its task starts, or a command no longer lists it. */
+final class PreparationRunner {
+    private static final class Preparation {
+        final Assignment assignment;
+        final PreparationStatus.Builder status = PreparationStatus.newBuilder();
+        /** Null if the model cannot be prepared, or once the preparation has failed. */
+        @Nullable
+        PreparedExecution execution;
+
+        ByteString state;
+        boolean loadingBlob;
+
+        Preparation(Assignment assignment) {
+            this.assignment = assignment;
+            this.state = assignment.getCheckpoint().getState();
+        }
+
+        void cancel() {
+            if (execution != null) {
+                execution.cancel();
+                execution = null;
+            }
+        }
+    }
+
+    private final TaskExecutor executor;
+    private final BlobStore blobs;
+    private final LongConsumer onChanged;
+    private final Map<Long, Preparation> preparations = new LinkedHashMap<>();
+    private boolean changed;
+
+    /** {@code onChanged} gets the time whenever there may be changes that no call of the worker has caused. */
+    PreparationRunner(TaskExecutor executor, BlobStore blobs, LongConsumer onChanged) {
+        this.executor = executor;
+        this.blobs = blobs;
+        this.onChanged = onChanged;
+    }
+
+    boolean hasChanges() {
+        return changed;
+    }
+
+    /** Describes every preparation for a report. */
+    List<WorkerPreparation> takeStatuses() {
+        changed = false;
+        List<WorkerPreparation> statuses = new ArrayList<>(preparations.size());
+        preparations.forEach((holdId, preparation) -> statuses.add(WorkerPreparation.newBuilder()
+                .setHoldId(holdId)
+                .setStatus(preparation.status.build())
+                .build()));
+        return statuses;
+    }
+
+    /** The leader repeats the assignment until its revision is accepted, which also repeats a failed load of its blob. */
+    void prepareExecution(Assignment assignment, long nowNanos) {
+        Preparation existing = findPreparation(assignment);
+        Preparation preparation = existing == null ? createPreparation(assignment, nowNanos) : existing;
+        changed = true;
+        if (assignment.getRevision() <= preparation.status.getAcceptedRevision()) {
+            return;
+        }
+        if (preparation.execution == null || !assignment.getCheckpoint().hasBlob()) {
+            restoreState(
+                    preparation,
+                    assignment.getRevision(),
+                    assignment.getCheckpoint().getState(),
+                    nowNanos);
+        } else if (!preparation.loadingBlob) {
+            preparation.loadingBlob = true;
+            blobs.loadState(assignment.getCheckpoint().getBlob(), (state, loadedNanos) -> {
+                preparation.loadingBlob = false;
+                if (state != null
+                        && isCurrent(preparation)
+                        && assignment.getRevision() > preparation.status.getAcceptedRevision()) {
+                    restoreState(preparation, assignment.getRevision(), state, loadedNanos);
+                    onChanged.accept(loadedNanos);
+                }
+            });
+        }
+    }
+
+    /** Removes the preparation of an execution that is about to start, and returns it if it can be started. */
+    @Nullable
+    PreparedExecution takePreparation(Assignment assignment) {
+        Preparation preparation = findPreparation(assignment);
+        if (preparation == null) {
+            return null;
+        }
+        updateStatus(preparation);
+        preparations.remove(assignment.getHoldId());
+        return preparation.execution;
+    }
+
+    /** Cancels every preparation but those of {@code holdIds}. */
+    void retainPreparations(List<Long> holdIds) {
+        if (preparations.isEmpty()) {
+            return;
+        }
+        Map<Long, Preparation> obsolete = new LinkedHashMap<>(preparations);
+        holdIds.forEach(obsolete::remove);
+        obsolete.forEach((holdId, preparation) -> {
+            preparations.remove(holdId);
+            preparation.cancel();
+        });
+    }
+
+    /** One with other devices than the assignment's is of no use, and is cancelled. */
+    private @Nullable Preparation findPreparation(Assignment assignment) {
+        Preparation preparation = preparations.get(assignment.getHoldId());
+        if (preparation == null
+                || (preparation.assignment.getMachine() == assignment.getMachine()
+                        && preparation.assignment.getDevicesList().equals(assignment.getDevicesList()))) {
+            return preparation;
+        }
+        preparations.remove(assignment.getHoldId());
+        preparation.cancel();
+        return null;
+    }
+
+    /** The model starts to load at once, also if the state is a blob. */
+    private Preparation createPreparation(Assignment assignment, long nowNanos) {
+        Preparation preparation = new Preparation(assignment);
+        preparations.put(assignment.getHoldId(), preparation);
+        preparation.execution = executor.prepare(
+                assignment.toBuilder()
+                        .setCheckpoint(assignment.getCheckpoint().toBuilder().clearBlob())
+                        .build(),
+                nowNanos,
+                changeNanos -> {
+                    if (isCurrent(preparation)) {
+                        updateStatus(preparation);
+                        onChanged.accept(changeNanos);
+                    }
+                });
+        return preparation;
+    }
+
+    private void restoreState(Preparation preparation, long revision, ByteString state, long nowNanos) {
+        if (preparation.execution != null && !state.equals(preparation.state)) {
+            preparation.state = state;
+            preparation.execution.update(state, nowNanos);
+        }
+        preparation.status.setAcceptedRevision(revision);
+        changed = true;
+        updateStatus(preparation);
+    }
+
+    private void updateStatus(Preparation preparation) {
+        PreparedExecution execution = preparation.execution;
+        PreparationStatus.Builder status = preparation.status;
+        if (execution != null && !execution.getFailure().isEmpty()) {
+            status.setFailure(execution.getFailure());
+            preparation.cancel();
+            changed = true;
+        } else if (status.getPreparedRevision() < status.getAcceptedRevision()
+                && (execution == null ? status.getFailure().isEmpty() : execution.isPrepared())) {
+            status.setPreparedRevision(status.getAcceptedRevision())
+                    .setCatchUpRequired(execution != null && execution.requiresCatchUp());
+            changed = true;
+        }
+    }
+
+    private boolean isCurrent(Preparation preparation) {
+        return preparation.equals(preparations.get(preparation.assignment.getHoldId()));
+    }
+}

@@ -1,0 +1,117 @@
+package io.edgebid.node.executor;
+
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_READY;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
+import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.worker.TaskExecutor.Execution;
+import io.edgebid.core.worker.TaskExecutor.Progress;
+import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.function.LongConsumer;
+
+/** Computes, from a {@link WorkProfile}, how many results a task has produced. */
+final class SimulatedExecution implements Execution {
+    private final TaskSpec spec;
+    private final SimulatedInstance instance;
+    private final FaultInjector faults;
+    private final SimulatedStates.Sizer sizer;
+    private final Fault fault;
+    private final long startNanos;
+    private long advancedNanos;
+    private long emittedResultCount;
+    private Progress progress;
+
+    /** {@code instance} has been given the assignment's state. */
+    SimulatedExecution(
+            Assignment assignment,
+            SimulatedInstance instance,
+            FaultInjector faults,
+            SimulatedStates.Sizer sizer,
+            long nowNanos) {
+        this.spec = assignment.getSpec();
+        this.instance = instance;
+        this.faults = faults;
+        this.sizer = sizer;
+        this.fault = faults.chooseFault(assignment, instance.getSlots());
+        this.startNanos = nowNanos;
+        this.advancedNanos = nowNanos;
+        this.progress = new Progress(EXECUTION_PHASE_STARTED, instance.getSlots(), ByteString.EMPTY);
+        updateReadiness();
+    }
+
+    @Override
+    public void advance(long nowNanos, long expiryNanos) {
+        advancedNanos = nowNanos;
+        if (nowNanos - startNanos >= fault.failureDelayNanos() || faults.isSourceOffline(spec)) {
+            end("a simulated fault ended it");
+        } else {
+            updateReadiness();
+            emitState(/* requested= */ false);
+        }
+    }
+
+    @Override
+    public Progress getProgress() {
+        return progress;
+    }
+
+    @Override
+    public void requestCheckpoint(long nowNanos, LongConsumer onTaken) {
+        emitState(/* requested= */ true);
+        onTaken.accept(nowNanos);
+    }
+
+    @Override
+    public void stop() {
+        end("");
+    }
+
+    private void updateReadiness() {
+        boolean ready = instance.isReady(advancedNanos) && advancedNanos - startNanos < fault.notReadyDelayNanos();
+        if (ready && progress.phase() == EXECUTION_PHASE_STARTED) {
+            progress = new Progress(EXECUTION_PHASE_READY, progress.slots(), progress.state());
+        } else if (!ready && progress.phase() == EXECUTION_PHASE_READY) {
+            progress = new Progress(
+                    EXECUTION_PHASE_STARTED,
+                    progress.slots(),
+                    progress.state(),
+                    "",
+                    "a simulated fault stalled it",
+                    "",
+                    "");
+        }
+    }
+
+    private void emitState(boolean requested) {
+        if (progress.phase() != EXECUTION_PHASE_READY) {
+            return;
+        }
+        long resultCount = countResults();
+        int size = sizer.chooseSize(spec, resultCount);
+        if ((size > 0 || requested) && resultCount != emittedResultCount) {
+            emittedResultCount = resultCount;
+            progress = new Progress(
+                    EXECUTION_PHASE_READY, progress.slots(), SimulatedStates.createState(spec, resultCount, size));
+        }
+    }
+
+    private long countResults() {
+        long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
+        WorkProfile profile = instance.getProfile();
+        return profile.countResults(profile.computeWorkNanos(instance.getResultCount())
+                + Math.max(0, workEndNanos - instance.getReadyNanos()));
+    }
+
+    private void end(String failure) {
+        if (progress.hasEnded()) {
+            return;
+        }
+        instance.release(advancedNanos);
+        long resultCount = countResults();
+        ByteString state = SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
+        progress = new Progress(EXECUTION_PHASE_STOPPED, progress.slots(), state, "", "", "", failure);
+    }
+}
