@@ -47,6 +47,9 @@ public final class BenchCommand implements Callable<Integer> {
     Path clusterDirectory;
 
     @Mixin
+    CacheOption cacheOption;
+
+    @Mixin
     TimingOptions timingOptions;
 
     @Mixin
@@ -63,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Scenario scenario = Scenario.read(scenarioDirectory);
+        Scenario scenario = cacheOption.applyTo(Scenario.read(scenarioDirectory));
         Benchmark benchmark = new Benchmark(
                 scenario,
                 timingOptions.toTiming(),

@@ -39,7 +39,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
             names = "--shape",
             paramLabel = "NAME",
             description = "stadium (default), small, herding, overload, fragmented, sustained, single_origin,"
-                    + " repeated_bursts, match_night, tight_limits, wide or dense.")
+                    + " repeated_bursts, match_night, tight_limits, many_models, wide or dense.")
     Shape shape = Shape.STADIUM;
 
     @Option(
@@ -73,6 +73,13 @@ final class GenerateScenarioCommand implements Callable<Integer> {
 
     @Option(names = "--task-sizes", paramLabel = "NAME", description = "small, mixed or large.")
     GeneratorSettings.@Nullable TaskSizes taskSizes;
+
+    @Option(
+            names = "--model-variants",
+            paramLabel = "N",
+            description = "Models of each of the five task types, of very uneven popularity.")
+    @Nullable
+    Integer modelVariantCount;
 
     @Option(names = "--empty-site", description = "Leave one large site beside the origins empty.")
     @Nullable
@@ -170,6 +177,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
         settings.scarceResource = requireNonNullElse(scarceResource, settings.scarceResource);
         settings.mixedMachines = requireNonNullElse(mixedMachines, settings.mixedMachines);
         settings.taskSizes = requireNonNullElse(taskSizes, settings.taskSizes);
+        settings.modelVariantCount = requireNonNullElse(modelVariantCount, settings.modelVariantCount);
         settings.emptySite = requireNonNullElse(emptySite, settings.emptySite);
         settings.highWatermark = highWatermark != null ? highWatermark : settings.highWatermark;
         settings.lowWatermark = lowWatermark != null ? lowWatermark : settings.lowWatermark;

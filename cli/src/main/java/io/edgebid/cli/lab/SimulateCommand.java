@@ -89,6 +89,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Mixin
     OverlayOptions overlayOptions;
 
+    @Mixin
+    CacheOption cacheOption;
+
     @Option(names = "--random", description = "Derive the city, the workload and the faults from each seed.")
     boolean random;
 
@@ -132,7 +135,7 @@ public final class SimulateCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "give either SCENARIO_DIR and --output, or --random with optional --seeds");
         }
-        Scenario scenario = overlayOptions.readScenario(scenarioDirectory, seed);
+        Scenario scenario = cacheOption.applyTo(overlayOptions.readScenario(scenarioDirectory, seed));
         SimulationSettings settings = new SimulationSettings(
                 seed, processesPerSite, negotiationOptions.toOverrides().applyTo(NegotiationPolicy.DEFAULT));
         ReplayTiming timing = timingOptions.toTiming();

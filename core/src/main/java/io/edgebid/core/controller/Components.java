@@ -1,5 +1,7 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.cache.CachePlanner;
+import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.checkpoint.BlobReplicator;
 import io.edgebid.core.checkpoint.CheckpointGate;
 import io.edgebid.core.checkpoint.LostBlobs;
@@ -48,6 +50,8 @@ final class Components {
     final SiteLeaseGrantor grantor;
     final Witness witness;
     final WorkerLeases workers;
+    final ModelTable models;
+    final CachePlanner cachePlanner;
     final SheddingState shedding;
     final ClaimTable claims;
     final Quarantines quarantines;
@@ -89,17 +93,20 @@ final class Components {
         grantor = new SiteLeaseGrantor(context, peers);
         witness = new Witness(context);
         workers = new WorkerLeases(context, holder);
-        prober = new Prober(context, peers, workers::describeModels);
+        models = new ModelTable(context, workers);
+        cachePlanner = new CachePlanner(context, workers, models);
+        prober = new Prober(context, peers, workers::describeModels, models.getDemand());
         claims = new ClaimTable(context);
         quarantines = new Quarantines(context, eventWriter);
-        MachineSelector selector = new MachineSelector(context, workers);
+        MachineSelector selector = new MachineSelector(context, workers, models);
         capacity = new CapacityPolicy(context, workers, selector, claims);
         claimHandler = new ClaimHandler(context, capacity, claims);
         claimSender = new ClaimSender(context, peers);
         shedding = new SheddingState(context, capacity);
-        bidder = new Bidder(context, capacity, shedding, policy);
+        bidder = new Bidder(context, capacity, shedding, models, policy);
         requests = new RequestTable(context);
-        manager = new Manager(context, peers, prober, grantor, policy, requests.getAdmission()::isOverloaded);
+        manager = new Manager(
+                context, peers, prober, grantor, models.getDemand(), policy, requests.getAdmission()::isOverloaded);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
         supervisor = new ExecutionSupervisor(context, peers, workers, holder, selector, quarantines);
         host = new Host(context, supervisor);

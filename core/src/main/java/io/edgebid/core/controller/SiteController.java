@@ -96,6 +96,7 @@ public final class SiteController {
 
     public void handleWorkerReport(int node, WorkerReport report, long nowNanos) {
         advanceTime(nowNanos);
+        components.models.handleReport(node, report);
         components.checkpoints.handleWorkerReport(node, report);
         endTransaction();
         if (!started && !restored && components.workers.countUnreportedNodes() <= 1) {
@@ -188,6 +189,7 @@ public final class SiteController {
 
     /** Returns everything decided since the last call, or null if there is nothing. */
     public @Nullable Output takeOutput() {
+        components.cachePlanner.evictForAssignments();
         components.workers.getCommands().flush(components.supervisor::listPreparedHoldIds);
         return context.takeOutput();
     }
@@ -232,6 +234,7 @@ public final class SiteController {
         components.returns.tick(this::endTransaction);
         components.claims.expireClaims();
         components.prober.tick();
+        components.cachePlanner.tick();
         notifier.tick(quorum.getVoters());
         Retention.removeExpiredRows(context);
     }

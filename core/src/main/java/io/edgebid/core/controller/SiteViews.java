@@ -217,6 +217,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         putIfSet(values, "reserved_priority", policy.reservedPriority());
         putIfSet(values, "hosting_fraction", policy.hostingFraction());
         putIfSet(values, "checkpoint_rate_mbps", policy.checkpointRateMbps());
+        putIfSet(values, "cache_fraction", policy.cacheFraction());
         putIfSet(values, "move_cooldown_s", policy.moveCooldownS());
         putIfSet(values, "returns_per_second", policy.returnsPerSecond());
         return values;

@@ -2,6 +2,7 @@ package io.edgebid.core.health;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
@@ -34,9 +35,11 @@ public final class DeviceSelector {
 
     private final LeaderContext context;
     private final WorkerLeases workers;
+    private final ModelTable models;
     private final Capacity capacity;
 
-    DeviceSelector(LeaderContext context, WorkerLeases workers) {
+    DeviceSelector(LeaderContext context, WorkerLeases workers, ModelTable models) {
+        this.models = models;
         this.context = context;
         this.workers = workers;
         this.capacity = context.getLedger().getCapacity();
@@ -202,12 +205,13 @@ public final class DeviceSelector {
             return null;
         }
 
-        /** Prefers a server that has tasks, and then the tightest fit, which keeps whole devices free. */
+        /** Prefers a server that has tasks, then one that is loaded, and then the tightest fit, which keeps whole devices free. */
         @Nullable
         List<String> findDevices(List<Integer> excludedSlots) {
             return usage.listChoices(spec.getAcceleratorSlots(), excludeSlots(excludedSlots)).stream()
                     .filter(this::fitsServer)
-                    .min(Comparator.comparing(ids -> countServerTasks(ids) == 0))
+                    .min(Comparator.comparing((List<String> ids) -> countServerTasks(ids) == 0)
+                            .thenComparingLong(ids -> models.estimateLoadNanos(machine, ids, spec)))
                     .orElse(null);
         }
 

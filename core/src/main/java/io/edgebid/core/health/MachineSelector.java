@@ -1,5 +1,6 @@
 package io.edgebid.core.health;
 
+import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
@@ -11,7 +12,7 @@ import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
-import io.edgebid.core.proto.TaskKind;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -20,15 +21,17 @@ import java.util.function.IntPredicate;
 public final class MachineSelector {
     private final LeaderContext context;
     private final WorkerLeases workers;
+    private final ModelTable models;
     private final Capacity capacity;
     private final DeviceSelector devices;
     private final boolean hasDevices;
 
-    public MachineSelector(LeaderContext context, WorkerLeases workers) {
+    public MachineSelector(LeaderContext context, WorkerLeases workers, ModelTable models) {
+        this.models = models;
         this.context = context;
         this.workers = workers;
         this.capacity = context.getLedger().getCapacity();
-        this.devices = new DeviceSelector(context, workers);
+        this.devices = new DeviceSelector(context, workers, models);
         this.hasDevices = context.getSite().machines().stream().anyMatch(machine -> machine.devices() != null);
     }
 
@@ -47,7 +50,7 @@ public final class MachineSelector {
         IntPredicate fits = machine ->
                 isEligible.test(machine) && workers.canStart(machine, spec) && devices.fitsMachine(machine, spec);
         IntPredicate canStart = machine -> fits.test(machine) && !workers.isAtExecutionLimit(machine);
-        Admission any = capacity.admit(demand, canStart);
+        Admission any = admitSoonest(spec, canStart);
         if (any instanceof Admission.Declined(DeclineReason reason)) {
             return new Admission.Declined(
                     reason != DeclineReason.DECLINE_REASON_HELD
@@ -60,7 +63,7 @@ public final class MachineSelector {
             return any;
         }
         IntPredicate isHealthy = canStart.and(machine -> hasHealthyRoom(machine, spec));
-        if (capacity.admit(demand, isHealthy.and(machine -> !hasFailedOn(machine, terms)))
+        if (admitSoonest(spec, isHealthy.and(machine -> !hasFailedOn(machine, terms)))
                 instanceof Admission.Admitted preferred) {
             return preferred;
         }
@@ -72,12 +75,8 @@ public final class MachineSelector {
                 : new Admission.Declined(DeclineReason.DECLINE_REASON_QUARANTINED);
     }
 
-    /** Estimates how soon the machine can serve a task that has not started there. */
-    public Readiness estimateReadiness(int machine, TaskSpec spec) {
-        boolean loaded = context.getLedger().getReservations().listHostedOnMachine(machine).stream()
-                .anyMatch(hosted -> hosted.getExecutionId() != 0
-                        && hosted.getSpec().getModel().equals(spec.getModel()));
-        return new Readiness(!workers.runsProcesses() && (!loaded || spec.getKind() == TaskKind.TASK_KIND_CHAT), 0);
+    public Readiness estimateReadiness(ReservationOrBuilder reservation) {
+        return models.estimateReadiness(reservation);
     }
 
     /** Lists where on the machine capacity could be freed for the task. */
@@ -117,6 +116,25 @@ public final class MachineSelector {
 
     private boolean canTakeTasks(int machine, TaskSpec spec) {
         return workers.canStart(machine, spec) && !capacity.isDraining(machine) && !isAtTaskLimit(machine);
+    }
+
+    /** Takes the best fit among the machines that have loaded the model, or else among those that will have first. */
+    private Admission admitSoonest(TaskSpec spec, IntPredicate isEligible) {
+        Resources demand = Resources.of(spec);
+        Admission best = capacity.admit(demand, isEligible);
+        while (best instanceof Admission.Admitted(int machine)) {
+            long loadNanos = models.estimateLoadNanos(machine, spec);
+            if (loadNanos == 0
+                    || !(capacity.admit(
+                                    demand,
+                                    other -> models.estimateLoadNanos(other, spec) <= loadNanos / 2
+                                            && isEligible.test(other))
+                            instanceof Admission.Admitted sooner)) {
+                break;
+            }
+            best = sooner;
+        }
+        return best;
     }
 
     private boolean isAtTaskLimit(int machine) {

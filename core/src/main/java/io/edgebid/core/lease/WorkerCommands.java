@@ -10,6 +10,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.ModelInstruction;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
@@ -19,8 +20,10 @@ import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /** The ordered commands in which a leader sends its workers their instructions and their leases. */
@@ -34,6 +37,7 @@ public final class WorkerCommands {
     private final List<WorkerSession> sessionsByMachine;
     private final List<WorkerSession> sessionsWithCommand = new ArrayList<>();
     private final Map<WorkerSession, WorkerCommand.Builder> immediateCommands = new LinkedHashMap<>();
+    private Set<Integer> assignedMachines = new LinkedHashSet<>();
     private long sequenceNumber;
 
     WorkerCommands(
@@ -57,6 +61,7 @@ public final class WorkerCommands {
             session.siteLeases.add(assignment.getLease());
         }
         expectReport(session);
+        assignedMachines.add(assignment.getMachine());
         getCommand(session).addStarts(assignment).setWorkerLeaseNanos(Timing.WORKER_LEASE);
     }
 
@@ -64,6 +69,7 @@ public final class WorkerCommands {
     public void prepareExecution(Assignment assignment) {
         WorkerSession session = sessionsByMachine.get(assignment.getMachine());
         if (reserveBytes(session, assignment)) {
+            assignedMachines.add(assignment.getMachine());
             getCommand(session).addPreparations(assignment);
         }
     }
@@ -83,6 +89,20 @@ public final class WorkerCommands {
         command.addStops(StopExecution.newBuilder()
                 .setExecutionId(reservation.getExecutionId())
                 .setReason(reason));
+    }
+
+    /** Returns the machines that have been given a task since the last call, and so need memory for it. */
+    public Set<Integer> takeAssignedMachines() {
+        if (assignedMachines.isEmpty()) {
+            return Set.of();
+        }
+        Set<Integer> taken = assignedMachines;
+        assignedMachines = new LinkedHashSet<>();
+        return taken;
+    }
+
+    public void instructCache(ModelInstruction instruction) {
+        getCommand(sessionsByMachine.get(instruction.getMachine())).addModelInstructions(instruction);
     }
 
     public void forgetExecution(int node, long executionId) {

@@ -165,9 +165,13 @@ public final class WorkerLeases {
 
     /** Returns null unless the machine has reported that it runs the task's model as a server. */
     public @Nullable ModelServerLimits findModelServer(int machine, TaskSpec spec) {
+        return findModelServer(machine, spec.getModel());
+    }
+
+    public @Nullable ModelServerLimits findModelServer(int machine, String model) {
         List<ModelServerLimits> servers = sessionsByMachine.get(machine).modelServers;
         for (int index = 0; index < servers.size(); index++) {
-            if (servers.get(index).getModel().equals(spec.getModel())) {
+            if (servers.get(index).getModel().equals(model)) {
                 return servers.get(index);
             }
         }
@@ -251,6 +255,19 @@ public final class WorkerLeases {
                     .build();
         }
         return available.isEmpty() ? null : modelSupport;
+    }
+
+    /** Returns whether the machine's executor can keep the model loaded without a task, and prepare a task of it. */
+    public boolean keepsModel(int machine, String model) {
+        WorkerSession session = sessionsByMachine.get(machine);
+        return session.runsProcesses
+                ? findModelServer(machine, model) != null
+                : session.formatVersion >= Models.CACHE_FORMAT_VERSION
+                        && (session.models.isEmpty() || session.models.contains(model));
+    }
+
+    public boolean runsProcesses(int machine) {
+        return sessionsByMachine.get(machine).runsProcesses;
     }
 
     /** Returns whether any node of the site has told this leader that it runs tasks as processes. */

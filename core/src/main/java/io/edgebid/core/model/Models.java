@@ -6,8 +6,20 @@ import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.zip.CRC32C;
 
-/** Tells other sites which models a site runs, compactly. It only explains refusals: a site decides by the names. */
+/** Tells other sites about models compactly, and limits how many a site keeps track of. A site decides by the names. */
 public final class Models {
+    /** From this format on, a worker keeps models without tasks and reports them. */
+    public static final int CACHE_FORMAT_VERSION = 4;
+
+    /** The models whose demand a site estimates, and that it reports as warm. */
+    public static final int MAX_TRACKED_COUNT = 256;
+
+    /** The models whose demand a site tells another. */
+    public static final int MAX_SHARED_COUNT = 64;
+
+    /** The idle models of one machine. */
+    public static final int MAX_CACHED_COUNT = 32;
+
     private Models() {}
 
     public static int hashName(String model) {

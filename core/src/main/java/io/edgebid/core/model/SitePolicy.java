@@ -1,5 +1,6 @@
 package io.edgebid.core.model;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param moveCooldownS how long after a move the site's policy leaves one of its tasks where it is
  * @param checkpointRateMbps the most that the site sends to other sites in large checkpoints
  * @param onOriginUnreachable the default of the tasks that are submitted to the site
+ * @param cacheFraction the part of each machine's free memory that idle models may take
+ * @param warmModels the demand that the operator expects, in addition to what the site has seen
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -23,7 +26,9 @@ public record SitePolicy(
         @Nullable Double moveCooldownS,
         @Nullable Double returnsPerSecond,
         @Nullable Integer checkpointRateMbps,
-        @Nullable OnOriginUnreachable onOriginUnreachable) {
+        @Nullable OnOriginUnreachable onOriginUnreachable,
+        @Nullable Double cacheFraction,
+        @Nullable List<ModelHint> warmModels) {
     /** The values of the API's field of the same name. */
     public enum OnOriginUnreachable {
         CONTINUE,
@@ -45,6 +50,14 @@ public record SitePolicy(
         checkRange("hosting_fraction", hostingFraction, 0, 1);
         checkRange("move_cooldown_s", moveCooldownS, 1, 86_400);
         checkRange("returns_per_second", returnsPerSecond, 0, 100);
+        checkRange("cache_fraction", cacheFraction, 0, 1);
+        if (warmModels != null) {
+            warmModels = List.copyOf(warmModels);
+            checkRange("the number of warm_models", warmModels.size(), 0, Models.MAX_SHARED_COUNT);
+            if (warmModels.stream().map(ModelHint::model).distinct().count() < warmModels.size()) {
+                throw new IllegalArgumentException("warm_models must not name a model twice");
+            }
+        }
         if ((reservedFraction == null) != (reservedPriority == null)) {
             throw new IllegalArgumentException("reserved_fraction and reserved_priority must be set together");
         }
@@ -68,6 +81,8 @@ public record SitePolicy(
                 moveCooldownS,
                 returnsPerSecond,
                 null,
+                null,
+                null,
                 null);
     }
 
@@ -81,7 +96,9 @@ public record SitePolicy(
                 moveCooldownS,
                 returnsPerSecond,
                 checkpointRateMbps,
-                value);
+                value,
+                cacheFraction,
+                warmModels);
     }
 
     /** Returns whether, by default, only this site can renew the leases of its tasks at other sites. */
@@ -89,7 +106,7 @@ public record SitePolicy(
         return onOriginUnreachable == OnOriginUnreachable.RETURN;
     }
 
-    private static void checkRange(String name, @Nullable Number value, int minimum, Number maximum) {
+    static void checkRange(String name, @Nullable Number value, int minimum, Number maximum) {
         if (value != null && !(value.doubleValue() >= minimum && value.doubleValue() <= maximum.doubleValue())) {
             throw new IllegalArgumentException(name + " must be from " + minimum + " to " + maximum + ", got " + value);
         }
@@ -105,6 +122,29 @@ public record SitePolicy(
 
     public long computeCooldownNanos() {
         return Timing.fromMillis(1000 * Objects.requireNonNullElse(moveCooldownS, DEFAULT_MOVE_COOLDOWN_S));
+    }
+
+    public SitePolicy withCacheFraction(double fraction) {
+        return new SitePolicy(
+                highWatermark,
+                lowWatermark,
+                reservedFraction,
+                reservedPriority,
+                hostingFraction,
+                moveCooldownS,
+                returnsPerSecond,
+                checkpointRateMbps,
+                onOriginUnreachable,
+                fraction,
+                warmModels);
+    }
+
+    public double resolveCacheFraction() {
+        return Objects.requireNonNullElse(cacheFraction, 1.0);
+    }
+
+    public List<ModelHint> listWarmModels() {
+        return Objects.requireNonNullElse(warmModels, List.of());
     }
 
     public double resolveReturnsPerSecond() {

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
@@ -30,10 +31,6 @@ public final class Bidder {
     private static final int UNCAPPED_HOLD_COUNT = 16;
 
     private static final int MAX_OPEN_ANNOUNCEMENT_COUNT = 1024;
-    private static final float MODEL_LOAD_PRICE = 0.1f;
-    private static final float SHEDDING_PRICE = 1;
-    /** A smaller rise in price is not worth a message. */
-    private static final float REPRICE_THRESHOLD = 0.2f;
 
     private record AnnouncementKey(String origin, long attemptId) {}
 
@@ -42,18 +39,27 @@ public final class Bidder {
     private final LeaderContext context;
     private final CapacityPolicy capacityPolicy;
     private final SheddingState shedding;
+    private final ModelTable models;
     private final NegotiationPolicy policy;
     private final ReservationTable reservations;
     private final Capacity capacity;
     /** Declined only because of other holds, so a bid may still follow. */
     private final Map<AnnouncementKey, OpenAnnouncement> openAnnouncements = new LinkedHashMap<>();
 
-    private final Map<Long, Bid> unawardedBidsByHoldId = new LinkedHashMap<>();
+    /** The bids whose machine had not loaded the model. */
+    private final Map<Long, Bid> coldBidsByHoldId = new LinkedHashMap<>();
+
     private final GrowthMeter growthMeter;
     private long reviewedChangeCount;
+    private long reviewedModelChangeCount;
 
     public Bidder(
-            LeaderContext context, CapacityPolicy capacityPolicy, SheddingState shedding, NegotiationPolicy policy) {
+            LeaderContext context,
+            CapacityPolicy capacityPolicy,
+            SheddingState shedding,
+            ModelTable models,
+            NegotiationPolicy policy) {
+        this.models = models;
         this.context = context;
         this.capacityPolicy = capacityPolicy;
         this.shedding = shedding;
@@ -64,9 +70,9 @@ public final class Bidder {
     }
 
     public LoadReport createReport() {
-        return capacityPolicy
-                .describeRoom()
-                .setHoldCount(reservations.getHoldCount())
+        LoadReport.Builder report = capacityPolicy.describeRoom();
+        models.describeWarmRoom(report);
+        return report.setHoldCount(reservations.getHoldCount())
                 .setGrowth((float) growthMeter.measureGrowth(measureForeignShare(), context.getNowNanos()))
                 .setShedding(shedding.isShedding())
                 .build();
@@ -131,24 +137,27 @@ public final class Bidder {
         }
     }
 
-    /** If capacity has changed, bids on declined tasks that now fit and reprices the bids that became too cheap. */
+    /** Bids on declined tasks that now fit, and reprices the bids whose model has finished loading. */
     public void reviseBids() {
-        if (reviewedChangeCount == context.getLedger().getChangeCount()) {
-            return;
+        if (reviewedChangeCount != context.getLedger().getChangeCount()) {
+            openAnnouncements
+                    .entrySet()
+                    .removeIf(entry -> reviseDecline(entry.getKey().origin(), entry.getValue()));
+            reviewedChangeCount = context.getLedger().getChangeCount();
         }
-        openAnnouncements
-                .entrySet()
-                .removeIf(entry -> reviseDecline(entry.getKey().origin(), entry.getValue()));
-        for (Bid bid : List.copyOf(unawardedBidsByHoldId.values())) {
-            Reservation hold = reservations.findByHoldId(bid.getAttempt().getHoldId());
-            if (hold == null || hold.getState() != ReservationState.RESERVATION_STATE_HELD) {
-                unawardedBidsByHoldId.remove(bid.getAttempt().getHoldId());
-            } else if (policy.bidRevision()
-                    && computePrice(hold.getSpec(), hold.getMachine()) - bid.getPrice() > REPRICE_THRESHOLD) {
-                sendBid(hold);
-            }
+        if (reviewedModelChangeCount != models.getChangeCount()) {
+            reviewedModelChangeCount = models.getChangeCount();
+            List.copyOf(coldBidsByHoldId.keySet()).forEach(this::reviseColdBid);
         }
-        reviewedChangeCount = context.getLedger().getChangeCount();
+    }
+
+    private void reviseColdBid(long holdId) {
+        Reservation hold = reservations.findByHoldId(holdId);
+        if (hold == null || !ReservationTable.isHold(hold)) {
+            coldBidsByHoldId.remove(holdId);
+        } else if (models.estimateReadiness(hold).readyNanos() == 0) {
+            sendBid(hold);
+        }
     }
 
     /** Returns whether the announcement is now closed. */
@@ -177,8 +186,9 @@ public final class Bidder {
             case Admission.Declined(DeclineReason reason) -> reason;
             case Admission.Admitted _ when isAtHoldCap(origin) -> DeclineReason.DECLINE_REASON_HELD;
             case Admission.Admitted(int machine) -> {
-                boolean awarded =
-                        announcement.hasReservePrice() && computePrice(spec, machine) <= announcement.getReservePrice();
+                // A cold bid is awarded too. Its origin may still prefer another, and otherwise loses no round trip.
+                boolean awarded = announcement.hasReservePrice()
+                        && createPrice(0).computeScarcity() <= announcement.getReservePrice();
                 ReservationState state =
                         awarded ? ReservationState.RESERVATION_STATE_AWARDED : ReservationState.RESERVATION_STATE_HELD;
                 sendBid(context.writeReservation(capacityPolicy
@@ -186,6 +196,7 @@ public final class Bidder {
                         .setOrigin(origin)
                         .setAttemptId(announcement.getAttemptId())
                         .setCause(announcement.getCause())));
+                models.getDemand().recordRequest(spec);
                 yield null;
             }
         };
@@ -198,31 +209,25 @@ public final class Bidder {
         return holds.count() >= UNCAPPED_HOLD_COUNT && held.getDominantShare(held.plus(capacity.getFree())) >= 0.5;
     }
 
-    private float computePrice(TaskSpec spec, int machine) {
-        float price = (float) capacity.getUtilization() + (shedding.isShedding() ? SHEDDING_PRICE : 0);
-        for (Reservation hosted : reservations.listHostedOnMachine(machine)) {
-            if (hosted.getSpec().getModel().equals(spec.getModel())) {
-                return price;
-            }
-        }
-        return price + MODEL_LOAD_PRICE;
+    private Price createPrice(long readyNanos) {
+        return new Price(readyNanos, capacity.getUtilization(), shedding.isShedding());
     }
 
     private void sendBid(Reservation hold) {
-        Bid previous = unawardedBidsByHoldId.remove(hold.getHoldId());
+        Bid previous = coldBidsByHoldId.remove(hold.getHoldId());
         boolean wasDeclined = openAnnouncements.containsKey(new AnnouncementKey(hold.getOrigin(), hold.getAttemptId()));
-        Readiness readiness = capacityPolicy.estimateReadiness(hold.getMachine(), hold.getSpec());
+        Readiness readiness = models.estimateReadiness(hold);
         Bid bid = Bid.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(hold))
                 .setMachine(hold.getMachine())
-                .setPrice(computePrice(hold.getSpec(), hold.getMachine()))
+                .setPrice(createPrice(readiness.readyNanos()).computeTotal())
                 .setPreparationRequired(readiness.preparationRequired())
                 .setReadyNanos(readiness.readyNanos())
                 .setRevision(previous != null ? previous.getRevision() + 1 : wasDeclined ? 1 : 0)
                 .setAccepted(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)
                 .build();
-        if (!bid.getAccepted()) {
-            unawardedBidsByHoldId.put(hold.getHoldId(), bid);
+        if (readiness.readyNanos() > 0 && policy.bidRevision()) {
+            coldBidsByHoldId.put(hold.getHoldId(), bid);
         }
         context.send(hold.getOrigin(), SiteMessage.newBuilder().setBid(bid));
     }

@@ -76,11 +76,7 @@ final class BidderSelector {
 
     /** Tasks of one batch that may go equally far share a bidder, and so its envelopes and commits. */
     Selection selectBidders(Negotiation negotiation, boolean burst) {
-        if (candidates.isEmpty()) {
-            boolean nearestOnly = policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8;
-            candidates = peers.listNearestCandidates(nearestOnly ? MAX_BIDDER_COUNT : Integer.MAX_VALUE);
-            radiusNanos = Radius.computeCommonRadius(candidates);
-        }
+        loadCandidates();
         // Only declines widen a round. Late replies mean overload or a fault, where more holds would do harm.
         int doublingCount = negotiation.hasUndecidedOffer() ? 0 : Math.min(negotiation.roundCount, MAX_BIDDER_COUNT);
         int bidderCount = (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << doublingCount;
@@ -103,6 +99,26 @@ final class BidderSelector {
         return selection;
     }
 
+    /** Draws among the sites that have not been asked, and that report room on a machine with the model loaded. */
+    List<Peer> selectWarmBidders(Negotiation negotiation) {
+        loadCandidates();
+        // Most cold bids come when no site has the model, which is quick to rule out.
+        if (candidates.stream().noneMatch(negotiation::isWarm)) {
+            return List.of();
+        }
+        return drawBidders(negotiation, policy.quietBidderCount()).bidders().stream()
+                .filter(peer -> negotiation.isWarm(peer) && !negotiation.offers.containsKey(peer))
+                .toList();
+    }
+
+    private void loadCandidates() {
+        if (candidates.isEmpty()) {
+            boolean nearestOnly = policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8;
+            candidates = peers.listNearestCandidates(nearestOnly ? MAX_BIDDER_COUNT : Integer.MAX_VALUE);
+            radiusNanos = Radius.computeCommonRadius(candidates);
+        }
+    }
+
     boolean isUnreachable(Peer peer) {
         return peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId());
     }
@@ -112,6 +128,7 @@ final class BidderSelector {
         return peer.getLoad().getUnannouncedShare() > shared.minRoomShare()
                 && negotiation.isWithinLimit(peer)
                 && negotiation.allowsSite(peer)
+                && (!negotiation.isCold(peer) || candidates.stream().noneMatch(negotiation::isWarm))
                 && classify(negotiation, peer, 1) == Likelihood.HIGH
                 && estimateSite(negotiation, peer).getExpectedRoom() >= 1;
     }
@@ -170,9 +187,26 @@ final class BidderSelector {
             return new Selection(
                     sample(unlikely, weights, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT)), worthWaiting);
         }
+        keepWarmSites(negotiation, likely, estimates);
         double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
                 .scoreSites(estimates, negotiation.limitNanos);
         return new Selection(sample(likely, weights, Math.min(bidderCount, MAX_BIDDER_COUNT)), worthWaiting);
+    }
+
+    /**
+     * If one of the likely bidders has reported warm room, drops those that have reported none. The leading {@code estimates}
+     * are those of {@code likely}.
+     */
+    private static void keepWarmSites(Negotiation negotiation, List<Peer> likely, List<SiteEstimate> estimates) {
+        if (likely.stream().noneMatch(negotiation::isWarm)) {
+            return;
+        }
+        for (int index = likely.size() - 1; index >= 0; index--) {
+            if (negotiation.isCold(likely.get(index))) {
+                likely.remove(index);
+                estimates.remove(index);
+            }
+        }
     }
 
     private Likelihood classify(Negotiation negotiation, Peer peer, int siteCount) {

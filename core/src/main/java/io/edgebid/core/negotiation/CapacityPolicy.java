@@ -18,6 +18,7 @@ import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Quota;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,8 +118,8 @@ public final class CapacityPolicy {
         return selector.getDevices().assignMachine(reservation, machine, terms.getFailures());
     }
 
-    public Readiness estimateReadiness(int machine, TaskSpec spec) {
-        return selector.estimateReadiness(machine, spec);
+    public Readiness estimateReadiness(ReservationOrBuilder reservation) {
+        return selector.estimateReadiness(reservation);
     }
 
     private boolean lacksModel(int machine, TaskSpec spec) {

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.cache.ModelDemand;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Timing;
@@ -38,6 +39,9 @@ public final class Manager {
     /** Further rounds would take processor time from requests that the origin is refusing without any. */
     private static final int MAX_OVERLOAD_ROUND_COUNT = 2;
 
+    /** A cold bid competes with those of this many further rounds, until half of the time for a decision is left. */
+    private static final int MAX_WARM_ROUND_COUNT = 1;
+
     private static final long POLL_INTERVAL = Timing.fromMillis(20);
     private static final Comparator<Negotiation> URGENCY_ORDER = Comparator.comparing(
                     (Negotiation negotiation) -> negotiation.demand.isBackground())
@@ -46,6 +50,7 @@ public final class Manager {
     private final LeaderContext context;
     private final PeerTable peers;
     private final Prober prober;
+    private final ModelDemand modelDemand;
     private final NegotiationPolicy policy;
     private final BooleanSupplier isOverloaded;
     private final BidderSelector selector;
@@ -59,19 +64,22 @@ public final class Manager {
             PeerTable peers,
             Prober prober,
             SiteLeaseGrantor leases,
+            ModelDemand modelDemand,
             NegotiationPolicy policy,
             BooleanSupplier isOverloaded) {
         this.context = context;
         this.peers = peers;
         this.prober = prober;
+        this.modelDemand = modelDemand;
         this.policy = policy;
         this.isOverloaded = isOverloaded;
         this.selector = new BidderSelector(context, peers, prober, leases, policy);
     }
 
-    /** Notes a task of this origin, wherever it runs, so that selection knows which limits to expect. */
+    /** Notes a task of this origin, wherever it runs, so that selection knows which limits to expect, and the cache which models. */
     public void recordTask(TaskSpec spec) {
         selector.recordTask(spec);
+        modelDemand.recordRequest(spec);
     }
 
     /** Starts a negotiation. {@code onResult} runs once, in a later {@link #advanceNegotiations}. */
@@ -98,7 +106,9 @@ public final class Manager {
     public void handleBid(String site, Bid bid) {
         Offer offer = findOffer(site, bid.getAttempt());
         // An attempt that is not open was released or has won. If the release was lost, the hold expires.
-        if (offer == null || offer.getState() == Offer.State.ACCEPTED) {
+        if (offer == null
+                || (offer.getState() == Offer.State.ACCEPTED
+                        && (!bid.getAccepted() || bid.getRevision() <= offer.bid.getRevision()))) {
             return;
         }
         if (bid.getAccepted()) {
@@ -166,6 +176,7 @@ public final class Manager {
             finish(negotiation, Refusals.explain(negotiation, peers, Refusals.findDeadlineReason(negotiation, peers)));
             return;
         }
+        Offer accepted = null;
         Offer best = null;
         long repliesDueNanos = Timing.NEVER;
         long awardDueNanos = Timing.NEVER;
@@ -177,20 +188,28 @@ public final class Manager {
                 prober.requestSample(offer.peer, () -> changedNegotiations.add(negotiation));
                 repliesDueNanos = Math.max(repliesDueNanos, dueNanos);
             } else if (offer.getState() == Offer.State.ACCEPTED) {
-                closeOffer(offer);
-                negotiation.trace.setWinner(offer);
-                finish(
-                        negotiation,
-                        new NegotiationResult.Awarded(
-                                offer.toPlacement(), offer.getReadiness(), negotiation.roundCount, negotiation.trace));
-                return;
+                accepted = chooseCheaper(accepted, offer);
             } else if (offer.getState() == Offer.State.BID) {
-                best = best == null || offer.bid.getPrice() < best.bid.getPrice() ? offer : best;
+                best = chooseCheaper(best, offer);
             } else if (offer.getState() == Offer.State.AWARDED) {
                 awardDueNanos = Math.max(awardDueNanos, dueNanos);
             } else if (offer.getState() == Offer.State.ANNOUNCED) {
                 repliesDueNanos = Math.max(repliesDueNanos, dueNanos);
             }
+        }
+        if (accepted != null) {
+            if (accepted.bid.getReadyNanos() == 0 || !seekWarmBid(negotiation)) {
+                closeOffer(accepted);
+                negotiation.trace.setWinner(accepted);
+                finish(
+                        negotiation,
+                        new NegotiationResult.Awarded(
+                                accepted.toPlacement(),
+                                accepted.getReadiness(),
+                                negotiation.roundCount,
+                                negotiation.trace));
+            }
+            return;
         }
         long waitUntilNanos = Math.max(
                 awardDueNanos,
@@ -204,6 +223,35 @@ public final class Manager {
         } else {
             startRound(negotiation);
         }
+    }
+
+    private static Offer chooseCheaper(@Nullable Offer best, Offer offer) {
+        return best == null || offer.bid.getPrice() < best.bid.getPrice() ? offer : best;
+    }
+
+    /** Returns whether a cold bid must wait for the reply of a site that has reported warm room. It keeps its hold. */
+    private boolean seekWarmBid(Negotiation negotiation) {
+        long endNanos = negotiation.demand.deadlineNanos() - Timing.DECISION_DEADLINE / 2;
+        if (context.getNowNanos() >= endNanos || isOverloaded.getAsBoolean()) {
+            return false;
+        }
+        for (Offer offer : negotiation.offers.values()) {
+            long dueNanos = offer.getChangeNanos() + peers.getReplyTimeout(offer.peer);
+            if (offer.getState() == Offer.State.ANNOUNCED
+                    && dueNanos > context.getNowNanos()
+                    && negotiation.isWarm(offer.peer)) {
+                scheduleReview(negotiation, Math.min(dueNanos, endNanos));
+                return true;
+            }
+        }
+        List<Peer> bidders = negotiation.warmRoundCount++ < MAX_WARM_ROUND_COUNT
+                ? selector.selectWarmBidders(negotiation)
+                : List.of();
+        if (!bidders.isEmpty()) {
+            announce(negotiation, bidders);
+            scheduleReview(negotiation, endNanos);
+        }
+        return !bidders.isEmpty();
     }
 
     private void startRound(Negotiation negotiation) {
@@ -236,6 +284,10 @@ public final class Manager {
             }
             return;
         }
+        announce(negotiation, throttled ? selection.bidders().subList(0, 1) : selection.bidders());
+    }
+
+    private void announce(Negotiation negotiation, List<Peer> bidders) {
         negotiation.roundCount++;
         Announcement.Builder announcement = negotiation.demand.createAnnouncement();
         if (negotiation.lastResort) {
@@ -249,7 +301,7 @@ public final class Manager {
             announcement.setOpenNanos(negotiation.demand.deadlineNanos() - context.getNowNanos());
         }
         long timeoutNanos = 0;
-        for (Peer peer : throttled ? selection.bidders().subList(0, 1) : selection.bidders()) {
+        for (Peer peer : bidders) {
             Offer offer = new Offer(
                     negotiation,
                     peer,

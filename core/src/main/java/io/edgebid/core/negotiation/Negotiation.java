@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 final class Negotiation {
     final Demand demand;
     final Resources resources;
+    final int modelHash;
     final long limitNanos;
     final long startNanos;
     final Consumer<NegotiationResult> onResult;
@@ -20,6 +22,9 @@ final class Negotiation {
     final NegotiationTrace trace = new NegotiationTrace();
 
     int roundCount;
+    /** The rounds that looked for a warm bid while it had a cold one. */
+    int warmRoundCount;
+
     long reviewNanos = Timing.NEVER;
     boolean closed;
     boolean lastResort;
@@ -27,6 +32,7 @@ final class Negotiation {
     Negotiation(Demand demand, long startNanos, Consumer<NegotiationResult> onResult) {
         this.demand = demand;
         this.resources = Resources.of(demand.spec());
+        this.modelHash = Models.hashName(demand.spec().getModel());
         // Round trips are measured on this node's clock, which may run slow.
         this.limitNanos = Timing.fromLatencyLimit(demand.spec().getLatencyLimitMs());
         this.startNanos = startNanos;
@@ -62,6 +68,16 @@ final class Negotiation {
     /** Returns whether the task may move to the site, whatever its distance and load. */
     boolean allowsSite(Peer peer) {
         return !isSource(peer) && demand.allowsSite(peer.getSite());
+    }
+
+    /** Returns whether the site last reported room on a machine that has loaded the model. */
+    boolean isWarm(Peer peer) {
+        return peer.getLoad().countWarmRoom(modelHash) > 0;
+    }
+
+    /** A site that has never reported is neither warm nor cold. */
+    boolean isCold(Peer peer) {
+        return peer.getLoad().getReportNanos() != Timing.NEVER && !isWarm(peer);
     }
 
     boolean isWithinLimit(Peer peer) {

@@ -3,6 +3,7 @@ package io.edgebid.core.peer;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WarmRoom;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import java.util.HashMap;
@@ -65,6 +66,11 @@ public final class LoadEstimate {
 
     public int countDeclaredFits(Resources demand) {
         return declared.countFits(demand);
+    }
+
+    /** Returns how many more tasks of a model the site's last report had room for on machines that have loaded it. */
+    public int countWarmRoom(int modelHash) {
+        return WarmRoom.findCount(getReport(), modelHash);
     }
 
     /** Returns the resource that the last report lacks for {@code demand}. */

@@ -3,6 +3,7 @@ package io.edgebid.core.peer;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ModelCount;
 import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.Probe;
 import io.edgebid.core.proto.SiteMessage;
@@ -40,7 +41,18 @@ public final class Prober {
     /** A probe can get a reply through each voter. If each of those caused a probe, their number would grow exponentially. */
     private static final long MIN_SAMPLE_INTERVAL = Timing.fromMillis(2);
 
+    /** One probe in this time also asks which models its site is asked for. */
+    private static final long DEMAND_INTERVAL = Timing.fromMillis(1000);
+
+    /** Takes part in the exchange of the demand for models. */
+    public interface DemandExchange {
+        List<ModelCount> describeDemand();
+
+        void recordPeerDemand(List<ModelCount> counts);
+    }
+
     private final LeaderContext context;
+    private final DemandExchange demand;
     private final PeerTable peers;
     private final Supplier<@Nullable ModelSupport> modelsSupplier;
     private final CandidateSurvey survey;
@@ -49,9 +61,15 @@ public final class Prober {
     private Set<Peer> neighbors = Set.of();
     private long neighborsNanos = Timing.NEVER;
     private long burstNanos = Timing.NEVER;
+    private long demandNanos = Timing.NEVER;
     private int nextIndex;
 
-    public Prober(LeaderContext context, PeerTable peers, Supplier<@Nullable ModelSupport> modelsSupplier) {
+    public Prober(
+            LeaderContext context,
+            PeerTable peers,
+            Supplier<@Nullable ModelSupport> modelsSupplier,
+            DemandExchange demand) {
+        this.demand = demand;
         this.modelsSupplier = modelsSupplier;
         this.context = context;
         this.peers = peers;
@@ -116,6 +134,9 @@ public final class Prober {
 
     public void handleProbeReply(Peer peer, Probe reply) {
         peer.setModels(reply.hasModels() ? reply.getModels() : null);
+        if (reply.getDemandCount() > 0) {
+            demand.recordPeerDemand(reply.getDemandList());
+        }
         List<Runnable> listeners = sampleListeners.remove(peer);
         if (listeners != null) {
             listeners.forEach(Runnable::run);
@@ -124,13 +145,14 @@ public final class Prober {
 
     public void handleProbe(String site, Probe probe) {
         ModelSupport models = modelsSupplier.get();
-        context.sendImmediately(
-                site,
-                SiteMessage.newBuilder()
-                        .setProbeReply(
-                                models == null
-                                        ? probe
-                                        : probe.toBuilder().setModels(models).build()));
+        Probe.Builder reply = probe.toBuilder();
+        if (models != null) {
+            reply.setModels(models);
+        }
+        if (probe.getDemandRequested()) {
+            reply.addAllDemand(demand.describeDemand());
+        }
+        context.sendImmediately(site, SiteMessage.newBuilder().setProbeReply(reply));
     }
 
     /** Returns whether every candidate is measured, optionally ignoring those that do not reply. */
@@ -196,8 +218,15 @@ public final class Prober {
 
     private void sendProbe(Peer peer, boolean reportRequested) {
         peer.setProbeNanos(context.getNowNanos());
+        boolean demandRequested = context.getAge(demandNanos) >= DEMAND_INTERVAL;
+        if (demandRequested) {
+            demandNanos = context.getNowNanos();
+        }
         context.sendImmediately(
                 peer.getId(),
-                SiteMessage.newBuilder().setProbe(Probe.newBuilder().setReportRequested(reportRequested)));
+                SiteMessage.newBuilder()
+                        .setProbe(Probe.newBuilder()
+                                .setReportRequested(reportRequested)
+                                .setDemandRequested(demandRequested)));
     }
 }

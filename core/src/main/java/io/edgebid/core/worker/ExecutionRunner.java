@@ -28,6 +28,7 @@ final class ExecutionRunner {
     private record DeferredStart(Assignment assignment, long expiryNanos) {}
 
     private final TaskExecutor executor;
+    private final ModelCache models;
     private final HeldLeases leases;
     private final PreparationRunner preparations;
     private final BlobStore blobs;
@@ -51,12 +52,14 @@ final class ExecutionRunner {
     /** {@code onChanged} gets the time whenever there may be changes that no call of the worker has caused. */
     ExecutionRunner(
             TaskExecutor executor,
+            ModelCache models,
             HeldLeases leases,
             PreparationRunner preparations,
             BlobStore blobs,
             ExecutionListener listener,
             LongConsumer onChanged) {
         this.executor = executor;
+        this.models = models;
         this.leases = leases;
         this.preparations = preparations;
         this.blobs = blobs;
@@ -142,6 +145,15 @@ final class ExecutionRunner {
                 .toList();
     }
 
+    /** Adds the executions that have memory on the machine. */
+    void collectAssignments(int machine, List<Assignment> assignments) {
+        for (RunningExecution execution : running.values()) {
+            if (execution.assignment.getMachine() == machine) {
+                assignments.add(execution.assignment);
+            }
+        }
+    }
+
     List<BlobReference> listBlobs() {
         return Stream.concat(
                         running.values().stream().flatMap(execution -> Stream.ofNullable(execution.getBlob())),
@@ -185,6 +197,9 @@ final class ExecutionRunner {
             }
             deferredStarts.remove(executionId);
             PreparedExecution prepared = preparations.takePreparation(assignment);
+            if (prepared == null) {
+                models.makeRoom(assignment, nowNanos);
+            }
             boolean almostReady = prepared != null && prepared.isPrepared();
             long expiryNanos = leases.getExpiryNanos(siteLease);
             LongConsumer onExecutionChanged = changeNanos -> handleChange(executionId, changeNanos);

@@ -37,13 +37,15 @@ final class PreparationRunner {
     }
 
     private final TaskExecutor executor;
+    private final ModelCache models;
     private final BlobStore blobs;
     private final LongConsumer onChanged;
     private final Map<Long, Preparation> preparations = new LinkedHashMap<>();
     private boolean changed;
 
     /** {@code onChanged} gets the time whenever there may be changes that no call of the worker has caused. */
-    PreparationRunner(TaskExecutor executor, BlobStore blobs, LongConsumer onChanged) {
+    PreparationRunner(TaskExecutor executor, ModelCache models, BlobStore blobs, LongConsumer onChanged) {
+        this.models = models;
         this.executor = executor;
         this.blobs = blobs;
         this.onChanged = onChanged;
@@ -104,6 +106,15 @@ final class PreparationRunner {
         return preparation.execution;
     }
 
+    /** Adds the preparations that have memory on the machine. */
+    void collectAssignments(int machine, List<Assignment> assignments) {
+        for (Preparation preparation : preparations.values()) {
+            if (preparation.execution != null && preparation.assignment.getMachine() == machine) {
+                assignments.add(preparation.assignment);
+            }
+        }
+    }
+
     /** Cancels every preparation but those of {@code holdIds}. */
     void retainPreparations(List<Long> holdIds) {
         if (preparations.isEmpty()) {
@@ -134,6 +145,7 @@ final class PreparationRunner {
     private Preparation createPreparation(Assignment assignment, long nowNanos) {
         Preparation preparation = new Preparation(assignment);
         preparations.put(assignment.getHoldId(), preparation);
+        models.makeRoom(assignment, nowNanos);
         preparation.execution = executor.prepare(
                 assignment.toBuilder()
                         .setCheckpoint(assignment.getCheckpoint().toBuilder().clearBlob())

@@ -2,12 +2,14 @@ package io.edgebid.core.worker;
 
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.FrameLimits;
+import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class Worker {
     private final long incarnation;
     private final TaskExecutor executor;
     private final Consumer<WorkerReport> reportSender;
+    private final ModelCache models;
     private final HeldLeases leases;
     private final PreparationRunner preparations;
     private final ExecutionRunner executions;
@@ -39,10 +42,21 @@ public final class Worker {
         this.incarnation = incarnation;
         this.executor = executor;
         this.reportSender = reportSender;
-        executor.getModelStore().setListener(listener::onModelChanged);
+        this.models = new ModelCache(executor, listener, this::listTasks);
         this.leases = new HeldLeases(executor.getKillMarginNanos());
-        this.preparations = new PreparationRunner(executor, blobs, this::reportChanges);
-        this.executions = new ExecutionRunner(executor, leases, preparations, blobs, listener, this::reportChanges);
+        this.preparations = new PreparationRunner(executor, models, blobs, this::reportChanges);
+        this.executions =
+                new ExecutionRunner(executor, models, leases, preparations, blobs, listener, this::reportChanges);
+    }
+
+    /** Sets the site's machines, of which this worker has those of {@code node}. Until then it keeps no idle model. */
+    public void setMachines(List<Machine> machines, int node) {
+        models.setMachines(machines, node);
+    }
+
+    public void handleLeaderChange(long nowNanos) {
+        models.repeatAll();
+        sendHeartbeat(nowNanos);
     }
 
     public boolean hasLease(long nowNanos) {
@@ -70,6 +84,7 @@ public final class Worker {
 
     /** Does one unit of work for every task. Called every {@link #STEP_INTERVAL}. */
     public void step(long nowNanos) {
+        models.step(nowNanos);
         executions.step(nowNanos);
         if (!hasLease(nowNanos)) {
             // No leader may be left to cancel them.
@@ -88,8 +103,10 @@ public final class Worker {
         List<ExecutionStatus> statuses = executions.describeAll(nowNanos);
         List<List<ExecutionStatus>> parts = FrameLimits.splitList(statuses, FrameLimits.MAX_LIST_BYTES);
         // A release must not overtake a final checkpoint. The list shrinks to one part as the leader records them.
-        WorkerReport.Builder heartbeat =
-                createReport(nowNanos).setHeartbeat(true).setLeaseReleased(isReleased() && parts.size() <= 1);
+        WorkerReport.Builder heartbeat = createReport(nowNanos)
+                .addAllMachineModels(models.takeChanges(nowNanos))
+                .setHeartbeat(true)
+                .setLeaseReleased(isReleased() && parts.size() <= 1);
 
         sendReports(heartbeat, parts);
     }
@@ -140,6 +157,9 @@ public final class Worker {
         leases.applyGrant(command);
         // Before the starts, which may need the slots of a released reservation.
         preparations.retainPreparations(command.getPreparedHoldIdsList());
+        if (!shuttingDown) {
+            command.getModelInstructionsList().forEach(instruction -> models.applyInstruction(instruction, nowNanos));
+        }
         command.getStartsList().forEach(assignment -> executions.startExecution(assignment, nowNanos));
         if (command.getStartsCount() > 0 && !executions.hasChanges() && executions.hasDeferredStarts()) {
             // Or the leader would take this worker for silent.
@@ -163,11 +183,23 @@ public final class Worker {
         sendHeartbeat(nowNanos);
     }
 
+    private List<Assignment> listTasks(int machine) {
+        List<Assignment> tasks = new ArrayList<>();
+        executions.collectAssignments(machine, tasks);
+        preparations.collectAssignments(machine, tasks);
+        return tasks;
+    }
+
     private boolean isReleased() {
         return shuttingDown && executions.isIdle();
     }
 
     private void reportChanges(long nowNanos) {
+        if (models.hasUrgentChanges()) {
+            reportSender.accept(createReport(nowNanos)
+                    .addAllMachineModels(models.takeChanges(nowNanos))
+                    .build());
+        }
         if (!executions.hasChanges() && !preparations.hasChanges()) {
             return;
         }

@@ -10,6 +10,7 @@ import io.edgebid.api.json.VersionedFiles;
 import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.ModelHint;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.node.emulation.Link;
@@ -89,7 +90,9 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable Double hostingFraction,
             @Nullable Double moveCooldownS,
             @Nullable Double returnsPerSecond,
-            SitePolicy.@Nullable OnOriginUnreachable onOriginUnreachable) {
+            SitePolicy.@Nullable OnOriginUnreachable onOriginUnreachable,
+            @Nullable Double cacheFraction,
+            @Nullable List<ModelHint> warmModels) {
         // A site id becomes a file name in the run record.
         private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
 
@@ -116,7 +119,11 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     reservedPriority,
                     hostingFraction,
                     moveCooldownS,
-                    returnsPerSecond);
+                    returnsPerSecond,
+                    null,
+                    onOriginUnreachable,
+                    cacheFraction,
+                    warmModels);
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -145,7 +152,9 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     policy.hostingFraction(),
                     policy.moveCooldownS(),
                     policy.returnsPerSecond(),
-                    policy.onOriginUnreachable());
+                    policy.onOriginUnreachable(),
+                    policy.cacheFraction(),
+                    policy.warmModels());
         }
 
         public CitySite withPolicy(SitePolicy policy) {
@@ -154,14 +163,17 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
 
         public SitePolicy toPolicy() {
             return new SitePolicy(
-                            highWatermark,
-                            lowWatermark,
-                            reservedFraction,
-                            reservedPriority,
-                            hostingFraction,
-                            moveCooldownS,
-                            returnsPerSecond)
-                    .withOnOriginUnreachable(onOriginUnreachable);
+                    highWatermark,
+                    lowWatermark,
+                    reservedFraction,
+                    reservedPriority,
+                    hostingFraction,
+                    moveCooldownS,
+                    returnsPerSecond,
+                    null,
+                    onOriginUnreachable,
+                    cacheFraction,
+                    warmModels);
         }
 
         public Site toSite(int processCount) {

@@ -71,6 +71,13 @@ public record Scenario(City city, List<PinnedSubmit> preload, List<WorkloadEvent
         return of(city, Stream.concat(listEvents().stream(), events.stream()).toList());
     }
 
+    public Scenario withCacheFraction(double fraction) {
+        List<City.CitySite> sites = city.sites().stream()
+                .map(site -> site.withPolicy(site.toPolicy().withCacheFraction(fraction)))
+                .toList();
+        return new Scenario(new City(city.name(), sites, city.links()), preload, timedEvents);
+    }
+
     /** Writes both files, unless {@code directory} already holds one of them. */
     public void write(Path directory, boolean compressed) {
         for (String name : List.of(CITY_FILE, WORKLOAD_FILE, COMPRESSED_WORKLOAD_FILE)) {

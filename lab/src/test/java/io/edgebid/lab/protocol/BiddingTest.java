@@ -20,7 +20,6 @@ import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.Transmission;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Rounds, revised bids and prices. */
@@ -53,34 +52,6 @@ class BiddingTest extends AbstractProtocolTest {
                         decline.getAttempt().getId() == winningBid.getAttempt().getId())
                 .extracting(Decline::getReason, Decline::getRevisable)
                 .containsOnly(tuple(DECLINE_REASON_HELD, true));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, spare", "false, host"})
-    void cheapestBidderThatFillsUpLosesOnlyIfItReprices(boolean bidRevision, String expectedWinner) {
-        city = CityFixture.builder()
-                .setPolicy(HandoverForm.THREE_TRIP.createPolicy(2, bidRevision))
-                .addSite(ORIGIN, 3, 0)
-                .addSite(createSiteWithOneWorker(HOST, 10))
-                .addSite(createSiteWithOneWorker(SPARE, 10))
-                .addLink(ORIGIN, HOST, 40)
-                .addLink(ORIGIN, SPARE, 47)
-                .startCity();
-        placeTasks(SPARE, "local", 4, SPARE);
-        FrameCapture hostBids =
-                city.recordFrames(hasMessage(SiteMessage::hasBid).and(isFrom(HOST)));
-        var submission = city.startSubmit(ORIGIN, createTask(TASK));
-        hostBids.awaitFrame();
-
-        assertPlaced(city.submitTask(HOST, createTask("large").setAcceleratorSlots(8)), HOST);
-
-        assertPlaced(city.awaitAnswer(submission), expectedWinner);
-        assertThat(listBids(hostBids))
-                .filteredOn(bid -> !bid.getAccepted())
-                .extracting(Bid::getRevision)
-                .isEqualTo(bidRevision ? List.of(0, 1) : List.of(0));
-        assertThat(city.listHolds(HOST)).isEmpty();
-        assertThat(city.listHolds(SPARE)).isEmpty();
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.BlockedTaskView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -89,7 +90,7 @@ class DrainReadinessTest extends AbstractProtocolTest {
     void taskThatIsPendingAfterItLeftIsListedAndHoldsNoOtherBack() {
         city = CityFixture.builder()
                 .addSite(createSiteWithOneWorker(ORIGIN, 3))
-                .addSite(createSiteWithOneWorker(HOST, 2))
+                .addSite(createSiteWithOneWorker(HOST, 2).withPolicy(SitePolicy.NONE.withCacheFraction(0)))
                 .addSite(SPARE, 3, 1)
                 .startCity();
         city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setPriority(9));

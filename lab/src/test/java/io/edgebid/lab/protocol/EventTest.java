@@ -202,10 +202,11 @@ class EventTest extends AbstractProtocolTest {
                 .endsWith(
                         EVENT_KIND_RESUMED,
                         EVENT_KIND_STARTED,
+                        EVENT_KIND_READY,
                         EVENT_KIND_PLACED,
                         EVENT_KIND_STARTED,
                         EVENT_KIND_READY);
-        assertThat(listHistoryDetails()).map(EventDetails::getSite).endsWith(ORIGIN, ORIGIN, HOST, HOST, HOST);
+        assertThat(listHistoryDetails()).map(EventDetails::getSite).endsWith(ORIGIN, ORIGIN, ORIGIN, HOST, HOST, HOST);
     }
 
     @Test

@@ -77,7 +77,7 @@ class MoveTraceTest extends AbstractLongStopTest {
                 origin: stop execution
                 origin > host: confirm epoch 2
                 host: start execution
-                host > origin: status started, epoch 2
+                host > origin: status ready, epoch 2
                 origin: release capacity
                 """);
     }
@@ -141,7 +141,7 @@ class MoveTraceTest extends AbstractLongStopTest {
                 origin: stop execution
                 origin > host: confirm epoch 2
                 host: start execution
-                host > origin: status started, epoch 2
+                host > origin: status ready, epoch 2
                 origin: release capacity
                 """);
     }

@@ -109,7 +109,7 @@ final class SimulatedExecution implements Execution {
         if (progress.hasEnded()) {
             return;
         }
-        instance.release(advancedNanos);
+        instance.release();
         long resultCount = countResults();
         ByteString state = SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
         progress = new Progress(EXECUTION_PHASE_STOPPED, progress.slots(), state, "", "", "", failure);

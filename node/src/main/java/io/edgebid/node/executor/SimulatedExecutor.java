@@ -126,7 +126,7 @@ public final class SimulatedExecutor implements TaskExecutor {
 
         @Override
         public void cancel() {
-            instance.release(loop.nanoTime());
+            instance.release();
         }
     }
 }

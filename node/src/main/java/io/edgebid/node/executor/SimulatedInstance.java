@@ -60,8 +60,8 @@ final class SimulatedInstance {
         resultCount = newResultCount;
     }
 
-    void release(long nowNanos) {
-        model.release(nowNanos);
+    void release() {
+        model.release();
         slotReleaser.run();
     }
 

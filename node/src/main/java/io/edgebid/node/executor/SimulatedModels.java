@@ -39,9 +39,8 @@ final class SimulatedModels implements ModelStore {
         }
 
         /** Ends one {@link #acquireModel}. */
-        void release(long nowNanos) {
+        void release() {
             userCount--;
-            unloadModel(key, nowNanos);
         }
 
         private void setState(State newState, long nowNanos) {

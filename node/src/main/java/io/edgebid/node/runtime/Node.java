@@ -100,6 +100,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 blobs,
                 observer,
                 report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
+        worker.setMachines(site.machines(), settings.id().index());
         this.gateway = new Gateway(
                 incarnation, request -> sendToLeader(Frame.newBuilder().setRequest(request)));
         this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
@@ -118,6 +119,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (!Set.copyOf(newDirectory.getSites()).equals(Set.copyOf(directory.getSites()))) {
             directory = newDirectory;
             log.replaceSite(directory.getSite(settings.id().site()));
+            worker.setMachines(
+                    directory.getSite(settings.id().site()).machines(),
+                    settings.id().index());
             log.restartTerm();
         }
     }
@@ -367,7 +371,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
         leader = sender;
         if (leaderChanged) {
-            worker.sendHeartbeat(loop.nanoTime());
+            worker.handleLeaderChange(loop.nanoTime());
             gateway.handleLeaderChange(loop.nanoTime());
         }
         if (notice.getPeersCount() > 0 || !log.isVoter()) {

@@ -9,6 +9,7 @@ import io.edgebid.api.ApiLimits;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Device;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DeclineReason;
@@ -102,6 +103,7 @@ final class FrameRules {
             entry(".host", NAME),
             entry(".witnesses", NAME),
             entry(".model", NAME),
+            entry("_model", NAME),
             entry(".models", NAME),
             entry(".district", PROSE),
             entry(".allowed_districts", NAME),
@@ -132,6 +134,10 @@ final class FrameRules {
             entry(".kinds", 256),
             entry(".rtt_samples_micros", 256),
             entry(".models", 1024),
+            entry(".warm_room", Models.MAX_TRACKED_COUNT),
+            entry(".demand", Models.MAX_SHARED_COUNT),
+            entry(".machine_models", Site.MAX_MACHINE_COUNT),
+            entry(".model_instructions", FRAME_BOUNDED),
             entry(".slots", 1024),
             entry(".devices", Device.MAX_COUNT_PER_MACHINE),
             entry(".device_ids", Device.MAX_COUNT_PER_MACHINE),
@@ -202,6 +208,9 @@ final class FrameRules {
             "Claims.announcements",
             "Claims.queries",
             "Probe.models",
+            "Probe.demand",
+            "WorkerReport.machine_models",
+            "WorkerCommand.model_instructions",
             ".failures",
             "WorkerReport.executions",
             "ExecutionStatus.assignment",

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.platform.ManualEventLoop;
@@ -36,7 +37,7 @@ class SimulatedExecutorTest {
     }
 
     @Test
-    void sharesModelOnOneMachineWhileAnyTaskUsesIt() {
+    void sharesModelOnOneMachineUntilItIsUnloaded() {
         Execution first = startExecution(CHAT, 0, ByteString.EMPTY, 0);
         Execution second = startExecution(CHAT, 0, ByteString.EMPTY, CHAT_LOAD_NANOS);
         assertThat(second.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
@@ -45,8 +46,14 @@ class SimulatedExecutorTest {
                         .phase())
                 .isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
 
+        ModelStore.Key key = new ModelStore.Key(0, "", CHAT.getModel());
         first.stop();
+        executor.getModelStore().unloadModel(key, CHAT_LOAD_NANOS);
         second.stop();
+        assertThat(executor.getModelStore().listEntries())
+                .extracting(ModelStore.Entry::key)
+                .contains(key);
+        executor.getModelStore().unloadModel(key, CHAT_LOAD_NANOS);
         assertThat(startExecution(CHAT, 0, ByteString.EMPTY, CHAT_LOAD_NANOS)
                         .getProgress()
                         .phase())

@@ -23,6 +23,9 @@ public final class GeneratorSettings {
     public ScarceResource scarceResource = ScarceResource.SLOTS;
     public boolean mixedMachines;
     public TaskSizes taskSizes = TaskSizes.MIXED;
+    /** The models of each task type. The k-th is drawn with a weight of 1 / k. */
+    public int modelVariantCount = 1;
+
     /** Adds one empty site of the largest size beside the origins, which attracts every manager. */
     public boolean emptySite;
 
@@ -130,6 +133,7 @@ public final class GeneratorSettings {
                 1,
                 Math.min(Site.MAX_MACHINE_COUNT, MAX_CITY_SLOT_COUNT / CityGenerator.SLOTS_PER_MACHINE / siteCount));
         checkRange("minimum machine count", minMachineCount, 1, maxMachineCount);
+        checkRange("model variant count", modelVariantCount, 1, 1_000);
         checkRange("request count", requestCount, 1, MAX_REQUEST_COUNT);
         checkRange("burst length in ms", burstMs, 1, 3_600_000);
         checkRange("burst count", burstCount, 1, requestCount);

@@ -16,6 +16,7 @@ public enum Shape {
     REPEATED_BURSTS,
     MATCH_NIGHT,
     TIGHT_LIMITS,
+    MANY_MODELS,
     WIDE,
     DENSE;
 
@@ -73,6 +74,7 @@ public enum Shape {
                 settings.districtCameraFraction = 0.3;
                 settings.offloadFraction = 0;
             }
+            case MANY_MODELS -> settings.modelVariantCount = 10;
             case WIDE, DENSE -> {
                 settings.siteCount = 1_200;
                 settings.originCount = 200;

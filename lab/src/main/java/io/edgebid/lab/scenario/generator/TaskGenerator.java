@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class TaskGenerator {
     private final Random random;
     private final Map<String, Double> districtLimitsMsByOrigin = new HashMap<>();
     private final List<TaskType> weightedTypes;
+    private final double variantWeightSum;
     private int taskCount;
 
     private record TaskType(int weight, TaskKind kind, String model, int slots, int memoryMib, int uplinkMbps) {}
@@ -45,6 +47,9 @@ final class TaskGenerator {
         this.city = city;
         this.links = city.createLinkModel();
         this.random = random;
+        variantWeightSum = IntStream.rangeClosed(1, settings.modelVariantCount)
+                .mapToDouble(rank -> 1.0 / rank)
+                .sum();
         weightedTypes = TASK_TYPES.stream()
                 .filter(type -> settings.taskSizes != (type.slots() == 1 ? TaskSizes.LARGE : TaskSizes.SMALL))
                 .flatMap(type -> Collections.nCopies(type.weight(), type).stream())
@@ -66,7 +71,7 @@ final class TaskGenerator {
                 type.kind().name().toLowerCase(Locale.ROOT) + "-" + taskCount++,
                 origin,
                 type.kind(),
-                type.model(),
+                drawModel(type),
                 type.slots(),
                 type.memoryMib(),
                 type.uplinkMbps(),
@@ -102,6 +107,20 @@ final class TaskGenerator {
                 null,
                 null,
                 null);
+    }
+
+    /** Draws one of the type's models by Zipf's law. */
+    private String drawModel(TaskType type) {
+        if (settings.modelVariantCount == 1) {
+            return type.model();
+        }
+        int rank = 1;
+        for (double weight = random.nextDouble(variantWeightSum) - 1;
+                weight >= 0 && rank < settings.modelVariantCount;
+                weight -= 1.0 / rank) {
+            rank++;
+        }
+        return type.model() + "-" + rank;
     }
 
     private @Nullable Integer selectPriority(int priority) {

@@ -1,0 +1,273 @@
+package io.edgebid.core.cache;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.DeviceUsage;
+import io.edgebid.core.model.Readiness;
+import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WarmRoom;
+import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.MachineModels;
+import io.edgebid.core.proto.ModelInstruction;
+import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.proto.ModelSpec;
+import io.edgebid.core.proto.ModelStatus;
+import io.edgebid.core.proto.ReservationOrBuilder;
+import io.edgebid.core.proto.TaskKind;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the site's machines have loaded: their reports, and the instructions since. Nothing here is durable. */
+public final class ModelTable {
+    private final LeaderContext context;
+    private final WorkerLeases workers;
+    private final Capacity capacity;
+    private final ModelDemand demand;
+    private final List<MachineState> machines = new ArrayList<>();
+    private long changeCount;
+
+    private static final class MachineState {
+        final List<ModelCopy> copies = new ArrayList<>();
+        long incarnation;
+        long reportSentNanos;
+        int revision;
+        long instructionNanos = Timing.NEVER;
+    }
+
+    public ModelTable(LeaderContext context, WorkerLeases workers) {
+        this.context = context;
+        this.workers = workers;
+        this.capacity = context.getLedger().getCapacity();
+        this.demand = new ModelDemand(context.getSite().policy().listWarmModels());
+        context.getSite().machines().forEach(_ -> machines.add(new MachineState()));
+    }
+
+    public ModelDemand getDemand() {
+        return demand;
+    }
+
+    /** Rises with each report that may have changed an estimate. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    public void handleReport(int node, WorkerReport report) {
+        for (MachineModels reported : report.getMachineModelsList()) {
+            int machine = reported.getMachine();
+            if (machine < machines.size()
+                    && context.getSite().machines().get(machine).node() == node) {
+                replaceCopies(machines.get(machine), reported, report);
+            }
+        }
+    }
+
+    /**
+     * Returns the time until the machine has loaded the task's model on devices with room for it. It is 0 if it has, and if
+     * its executor keeps no models.
+     */
+    public long estimateLoadNanos(int machine, TaskSpec spec) {
+        return estimateLoadNanos(
+                machine,
+                spec,
+                copy -> copy.model().equals(spec.getModel())
+                        && countServerRoom(machine, copy.model(), copy.deviceIds(), spec.getAcceleratorSlots()) > 0);
+    }
+
+    /** The same for these devices, whether or not they have room. */
+    public long estimateLoadNanos(int machine, List<String> deviceIds, TaskSpec spec) {
+        return estimateLoadNanos(machine, spec, copy -> copy.serves(spec.getModel(), deviceIds));
+    }
+
+    /** Estimates how soon a task that has not started can be served where it is reserved. */
+    public Readiness estimateReadiness(ReservationOrBuilder reservation) {
+        int machine = reservation.getMachine();
+        TaskSpec spec = reservation.getSpec();
+        long loadNanos = estimateLoadNanos(machine, reservation.getDeviceIdsList(), spec);
+        // A server takes time to restore any task. Of simulated tasks, only a chat does.
+        boolean restores = workers.runsProcesses(machine) || spec.getKind() == TaskKind.TASK_KIND_CHAT;
+        return new Readiness(loadNanos > 0 || (restores && workers.keepsModel(machine, spec.getModel())), loadNanos);
+    }
+
+    /** Lists a machine's models, with the time that each still needs to load. */
+    public List<ModelStatus> describeMachine(int machine) {
+        return !workers.isAvailable(machine)
+                ? List.of()
+                : machines.get(machine).copies.stream()
+                        .map(copy -> ModelStatus.newBuilder()
+                                .setModel(copy.model())
+                                .addAllDeviceIds(copy.deviceIds())
+                                .setMemoryMib(copy.memoryMib())
+                                .setRemainingNanos(estimateRemainingNanos(copy))
+                                .build())
+                        .toList();
+    }
+
+    /** Adds how many more tasks of each model the machines that have loaded it can take. */
+    public void describeWarmRoom(LoadReport.Builder report) {
+        countWarmRoom().forEach((model, count) -> report.addWarmRoom(WarmRoom.encode(model.nameHash, count)));
+    }
+
+    /** Returns the same by name. */
+    public Map<String, Integer> listWarmRoom() {
+        Map<String, Integer> countsByName = new LinkedHashMap<>();
+        countWarmRoom().forEach((model, count) -> countsByName.put(model.spec.getModel(), count));
+        return countsByName;
+    }
+
+    List<ModelCopy> viewCopies(int machine) {
+        return machines.get(machine).copies;
+    }
+
+    /** Returns whether the machine can take tasks, so that its models are of use. */
+    boolean isUsable(int machine) {
+        return workers.isAvailable(machine)
+                && !capacity.isDraining(machine)
+                && !capacity.getHealth(machine).getQuarantined();
+    }
+
+    /** Without shared weights, a loaded model is assumed to need as much as one of its tasks. */
+    int estimateIdleMemoryMib(int machine, ModelSpec spec) {
+        ModelServerLimits server = workers.findModelServer(machine, spec.getModel());
+        return server != null && server.getWeightsMib() > 0 ? server.getWeightsMib() : spec.getMemoryMib();
+    }
+
+    /** Returns the devices with the most room that lack the model, or null if the machine cannot load another copy. */
+    @Nullable
+    List<String> chooseDevices(int machine, ModelSpec spec) {
+        if (!workers.keepsModel(machine, spec.getModel())) {
+            return null;
+        }
+        List<List<String>> choices = workers.runsProcesses(machine)
+                ? capacity.getDeviceUsage(machine).listChoices(spec.getAcceleratorSlots(), _ -> true)
+                : List.of(List.of());
+        for (List<String> deviceIds : choices.reversed()) {
+            if (viewCopies(machine).stream().noneMatch(copy -> copy.serves(spec.getModel(), deviceIds))) {
+                return deviceIds;
+            }
+        }
+        return null;
+    }
+
+    /** Returns how many more tasks of this size a copy of their model on these devices can take. */
+    int countFits(int machine, List<String> deviceIds, ModelSpec spec) {
+        Resources free = capacity.getFreeOnMachine(machine);
+        long fitCount = Math.min(
+                free.acceleratorSlots() / Math.max(1, spec.getAcceleratorSlots()),
+                free.memoryMib() / Math.max(1, spec.getMemoryMib()));
+        return fitCount <= 0
+                ? 0
+                : (int) Math.min(
+                        fitCount, countServerRoom(machine, spec.getModel(), deviceIds, spec.getAcceleratorSlots()));
+    }
+
+    /** Instructs the machine's worker, and assumes that it obeys until it reports again. */
+    ModelCopy loadModel(int machine, ModelDemand.Model model, List<String> deviceIds, int memoryMib) {
+        ModelCopy copy = new ModelCopy(
+                model.spec.getModel(), deviceIds, memoryMib, false, context.getNowNanos() + model.estimateLoadNanos());
+        machines.get(machine).copies.add(copy);
+        sendInstruction(machine, copy, ModelInstruction.newBuilder().setLoad(model.spec));
+        return copy;
+    }
+
+    void unloadModel(int machine, ModelCopy copy) {
+        machines.get(machine).copies.remove(copy);
+        sendInstruction(machine, copy, ModelInstruction.newBuilder().setUnloadedModel(copy.model()));
+    }
+
+    private long estimateLoadNanos(int machine, TaskSpec spec, Predicate<ModelCopy> isSuitable) {
+        if (!workers.keepsModel(machine, spec.getModel())) {
+            return 0;
+        }
+        long loadNanos = Long.MAX_VALUE;
+        for (ModelCopy copy : viewCopies(machine)) {
+            if (isSuitable.test(copy)) {
+                loadNanos = Math.min(loadNanos, estimateRemainingNanos(copy));
+            }
+        }
+        if (loadNanos != Long.MAX_VALUE) {
+            return loadNanos;
+        }
+        ModelDemand.Model model = demand.findModel(spec.getModel());
+        return model == null ? ModelDemand.ASSUMED_LOAD_NANOS : model.estimateLoadNanos();
+    }
+
+    /** A load that is overdue is not over until a report says so. */
+    private long estimateRemainingNanos(ModelCopy copy) {
+        return copy.loaded() ? 0 : Math.max(copy.loadedNanos() - context.getNowNanos(), Timing.TICK_INTERVAL);
+    }
+
+    /** Returns how many more tasks the limit of a model's server and the slots of its devices allow. */
+    private long countServerRoom(int machine, String model, List<String> deviceIds, int slotCount) {
+        ModelServerLimits server = workers.findModelServer(machine, model);
+        if (server == null) {
+            return Integer.MAX_VALUE;
+        }
+        DeviceUsage usage = capacity.getDeviceUsage(machine);
+        if (!usage.listChoices(slotCount, _ -> true).contains(deviceIds)) {
+            return 0;
+        }
+        long room = Math.max(0, server.getMaxTasks() - usage.countServerTasks(server, deviceIds));
+        return deviceIds.isEmpty()
+                ? room
+                : Math.min(
+                        room, Math.max(1, usage.getFreeSlotCount(usage.findIndex(deviceIds.getFirst())) / slotCount));
+    }
+
+    private void sendInstruction(int machine, ModelCopy copy, ModelInstruction.Builder instruction) {
+        MachineState state = machines.get(machine);
+        state.instructionNanos = context.getNowNanos();
+        state.revision++;
+        workers.getCommands()
+                .instructCache(instruction
+                        .setMachine(machine)
+                        .setRevision(state.revision)
+                        .addAllDeviceIds(copy.deviceIds())
+                        .build());
+    }
+
+    private Map<ModelDemand.Model, Integer> countWarmRoom() {
+        Map<ModelDemand.Model, Integer> counts = new LinkedHashMap<>();
+        for (int machine = 0; machine < machines.size(); machine++) {
+            if (capacity.getFreeOnMachine(machine).acceleratorSlots() > 0 && isUsable(machine)) {
+                for (ModelCopy copy : machines.get(machine).copies) {
+                    ModelDemand.Model model = copy.loaded() ? demand.findModel(copy.model()) : null;
+                    int fitCount = model == null ? 0 : countFits(machine, copy.deviceIds(), model.spec);
+                    if (fitCount > 0) {
+                        counts.merge(model, fitCount, Integer::sum);
+                    }
+                }
+            }
+        }
+        return counts;
+    }
+
+    private void replaceCopies(MachineState state, MachineModels reported, WorkerReport report) {
+        boolean reordered =
+                report.getIncarnation() == state.incarnation && report.getSentNanos() < state.reportSentNanos;
+        // The list predates the last instruction, unless that is so old that it was lost.
+        boolean outdated = reported.getRevision() != state.revision
+                && context.getAge(state.instructionNanos) < Timing.WORKER_HEARTBEAT_INTERVAL;
+        state.incarnation = report.getIncarnation();
+        state.reportSentNanos = report.getSentNanos();
+        if (reordered || outdated) {
+            return;
+        }
+        changeCount++;
+        state.copies.clear();
+        for (ModelStatus status : reported.getModelsList()) {
+            state.copies.add(ModelCopy.of(status, context.getNowNanos()));
+            ModelDemand.Model model = demand.findModel(status.getModel());
+            if (model != null) {
+                model.loadNanos = status.getLoadNanos();
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Which models the free memory of a site's machines keeps loaded. */
+package io.edgebid.core.cache;

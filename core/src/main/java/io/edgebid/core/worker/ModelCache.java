@@ -1,0 +1,245 @@
+package io.edgebid.core.worker;
+
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Models;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.DeviceSlots;
+import io.edgebid.core.proto.MachineModels;
+import io.edgebid.core.proto.ModelInstruction;
+import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.proto.ModelStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/**
+ * A worker's side of the model cache. It follows the leader's instructions and reports what is loaded. Whatever the leader
+ * says or omits, it keeps each machine's tasks and models within its memory.
+ */
+final class ModelCache {
+    /** Lists that changed are reported once. All are repeated this often, which repairs a loss. */
+    private static final long REFRESH_INTERVAL = Timing.WORKER_LEASE;
+
+    private final TaskExecutor executor;
+    private final ModelStore store;
+    private final IntFunction<List<Assignment>> tasksByMachine;
+    private final Map<Integer, Integer> revisionsByMachine = new HashMap<>();
+    private final Map<ModelStore.Key, Long> loadNanosByKey = new HashMap<>();
+    /** The loads that wait for an unload to end. */
+    private final Map<Integer, ModelInstruction> waitingLoadsByMachine = new TreeMap<>();
+
+    private final Set<Integer> changedMachines = new TreeSet<>();
+    private List<Machine> machines = List.of();
+    private int node;
+    private long refreshNanos = Timing.NEVER;
+    private boolean urgent;
+
+    /** {@code tasksByMachine} lists the executions and preparations that have memory on a machine. */
+    ModelCache(TaskExecutor executor, ExecutionListener listener, IntFunction<List<Assignment>> tasksByMachine) {
+        this.executor = executor;
+        this.store = executor.getModelStore();
+        this.tasksByMachine = tasksByMachine;
+        store.setListener((entry, nowNanos) -> {
+            recordChange(entry, nowNanos);
+            listener.onModelChanged(entry, nowNanos);
+        });
+    }
+
+    void setMachines(List<Machine> siteMachines, int ownNode) {
+        machines = siteMachines;
+        node = ownNode;
+    }
+
+    void step(long nowNanos) {
+        store.advance(nowNanos);
+        for (ModelInstruction instruction : List.copyOf(waitingLoadsByMachine.values())) {
+            waitingLoadsByMachine.remove(instruction.getMachine());
+            loadModel(instruction, nowNanos);
+        }
+    }
+
+    void applyInstruction(ModelInstruction instruction, long nowNanos) {
+        int machine = instruction.getMachine();
+        if (!isOwnMachine(machine)) {
+            return;
+        }
+        revisionsByMachine.put(machine, instruction.getRevision());
+        changedMachines.add(machine);
+        waitingLoadsByMachine.remove(machine);
+        if (instruction.hasLoad()) {
+            loadModel(instruction, nowNanos);
+        } else {
+            store.unloadModel(toKey(instruction, instruction.getUnloadedModel()), nowNanos);
+        }
+    }
+
+    /** Evicts the idle models that do not fit beside a new task. The executor waits for their memory. */
+    void makeRoom(Assignment assignment, long nowNanos) {
+        List<ModelStore.Entry> entries = listEntries(assignment.getMachine());
+        if (entries.isEmpty()) {
+            return;
+        }
+        List<Assignment> tasks = new ArrayList<>(tasksByMachine.apply(assignment.getMachine()));
+        tasks.add(assignment);
+        long spareMib = computeSpareMib(assignment.getMachine(), tasks, entries);
+        if (entries.stream().noneMatch(entry -> isUsedBy(entry, assignment))) {
+            spareMib -= findWeightsMib(assignment.getSpec().getModel());
+        }
+        if (spareMib >= 0 && entries.size() <= Models.MAX_CACHED_COUNT) {
+            return;
+        }
+        // The leader's choice was lost or out of date. Small models are the quickest to load again.
+        List<ModelStore.Entry> idle = entries.stream()
+                .filter(entry -> entry.userCount() == 0)
+                .filter(entry -> !isUsedBy(entry, assignment) || isOversized(entry, tasks))
+                .sorted(Comparator.comparing((ModelStore.Entry entry) -> isUsedBy(entry, assignment))
+                        .thenComparingInt(ModelStore.Entry::memoryMib))
+                .toList();
+        for (int index = 0;
+                index < idle.size() && (spareMib < 0 || idle.size() - index > Models.MAX_CACHED_COUNT);
+                index++) {
+            spareMib += computeOwnMib(idle.get(index), tasks);
+            store.unloadModel(idle.get(index).key(), nowNanos);
+            urgent = true;
+        }
+    }
+
+    /** Returns whether a change should not wait for the next heartbeat. */
+    boolean hasUrgentChanges() {
+        return urgent;
+    }
+
+    /** Makes the next {@link #takeChanges} list every machine, as a new leader needs. */
+    void repeatAll() {
+        refreshNanos = Timing.NEVER;
+    }
+
+    List<MachineModels> takeChanges(long nowNanos) {
+        if (nowNanos - refreshNanos >= REFRESH_INTERVAL && !store.equals(ModelStore.NONE)) {
+            refreshNanos = nowNanos;
+            for (int machine = 0; machine < machines.size(); machine++) {
+                if (isOwnMachine(machine)) {
+                    changedMachines.add(machine);
+                }
+            }
+        }
+        List<MachineModels> changes = new ArrayList<>();
+        changedMachines.forEach(machine -> changes.add(describeMachine(machine, nowNanos)));
+        changedMachines.clear();
+        urgent = false;
+        return changes;
+    }
+
+    private MachineModels describeMachine(int machine, long nowNanos) {
+        MachineModels.Builder described =
+                MachineModels.newBuilder().setMachine(machine).setRevision(revisionsByMachine.getOrDefault(machine, 0));
+        for (ModelStore.Entry entry : listEntries(machine)) {
+            if (described.getModelsCount() < Models.MAX_TRACKED_COUNT) {
+                String device = entry.key().device();
+                described.addModels(ModelStatus.newBuilder()
+                        .setModel(entry.key().model())
+                        .addAllDeviceIds(device.isEmpty() ? List.of() : List.of(device.split(",")))
+                        .setMemoryMib(entry.memoryMib())
+                        .setLoadNanos(loadNanosByKey.getOrDefault(entry.key(), 0L))
+                        .setRemainingNanos(
+                                entry.state() == ModelStore.State.LOADED
+                                        ? 0
+                                        : Math.max(1, entry.loadedNanos() - nowNanos)));
+            }
+        }
+        return described.build();
+    }
+
+    private void recordChange(ModelStore.Entry entry, long nowNanos) {
+        changedMachines.add(entry.key().machine());
+        switch (entry.state()) {
+            case LOADING -> loadNanosByKey.put(entry.key(), Math.max(0, entry.loadedNanos() - nowNanos));
+            case LOADED -> urgent = true;
+            case UNLOADING -> {}
+            case UNLOADED -> loadNanosByKey.remove(entry.key());
+        }
+    }
+
+    /** Skips a load that does not fit, since the leader has then missed a task or a model. */
+    private void loadModel(ModelInstruction instruction, long nowNanos) {
+        int machine = instruction.getMachine();
+        ModelStore.Cost cost = store.estimateCost(instruction.getLoad());
+        if (store.listEntries().stream()
+                .anyMatch(entry -> entry.key().machine() == machine && entry.state() == ModelStore.State.UNLOADING)) {
+            waitingLoadsByMachine.put(machine, instruction);
+        } else if (cost != null
+                && cost.memoryMib() <= computeSpareMib(machine, tasksByMachine.apply(machine), listEntries(machine))) {
+            store.loadModel(toKey(instruction, instruction.getLoad().getModel()), instruction.getLoad(), nowNanos);
+        }
+    }
+
+    private long computeSpareMib(int machine, List<Assignment> tasks, List<ModelStore.Entry> entries) {
+        long spareMib = machine < machines.size() ? machines.get(machine).memoryMib() : 0;
+        for (Assignment task : tasks) {
+            spareMib -= task.getSpec().getMemoryMib();
+        }
+        for (ModelStore.Entry entry : entries) {
+            spareMib -= computeOwnMib(entry, tasks);
+        }
+        return spareMib;
+    }
+
+    /** Returns the memory that a model takes beside that of its tasks, which includes all but shared weights. */
+    private long computeOwnMib(ModelStore.Entry entry, List<Assignment> tasks) {
+        long ownMib = entry.memoryMib();
+        for (Assignment task : tasks) {
+            ownMib -= isUsedBy(entry, task) ? task.getSpec().getMemoryMib() : 0;
+        }
+        return Math.max(ownMib, findWeightsMib(entry.key().model()));
+    }
+
+    /** Returns whether it was loaded for a larger task than those that use it now. */
+    private boolean isOversized(ModelStore.Entry entry, List<Assignment> tasks) {
+        return computeOwnMib(entry, tasks) > findWeightsMib(entry.key().model());
+    }
+
+    private int findWeightsMib(String model) {
+        for (ModelServerLimits server : executor.listModelServers()) {
+            if (server.getModel().equals(model)) {
+                return server.getWeightsMib();
+            }
+        }
+        return 0;
+    }
+
+    /** Leaves out the models that are unloading. */
+    private List<ModelStore.Entry> listEntries(int machine) {
+        List<ModelStore.Entry> entries = new ArrayList<>();
+        for (ModelStore.Entry entry : store.listEntries()) {
+            if (entry.key().machine() == machine && entry.state() != ModelStore.State.UNLOADING) {
+                entries.add(entry);
+            }
+        }
+        return entries;
+    }
+
+    private boolean isOwnMachine(int machine) {
+        return machine < machines.size() && machines.get(machine).node() == node;
+    }
+
+    private static boolean isUsedBy(ModelStore.Entry entry, Assignment task) {
+        String device = entry.key().device();
+        return entry.key().model().equals(task.getSpec().getModel())
+                && (device.isEmpty()
+                        || device.equals(task.getDevicesList().stream()
+                                .map(DeviceSlots::getId)
+                                .collect(Collectors.joining(","))));
+    }
+
+    private static ModelStore.Key toKey(ModelInstruction instruction, String model) {
+        return new ModelStore.Key(instruction.getMachine(), String.join(",", instruction.getDeviceIdsList()), model);
+    }
+}
