@@ -12,31 +12,23 @@ process_executor:
       heartbeat_timeout_s: 10
       probe: {url: "http://{host}:{port}/"}
 
+machine_types:
+  # A machine whose tasks share GPUs lists its devices instead. See docs/devices.md.
+  standard: {accelerator_slots: 8, memory_mib: 131072}
+
+site_defaults:
+  uplink_mbps: 4000
+  machine_type: standard
+  host: "{site}-{index}.example.net"
+  machines: [{index: 0, count: 3}]
+
 sites:
-  - id: harbor
-    district: docks
-    latitude: -37.82
-    longitude: 144.94
-    uplink_mbps: 4000
-    machines:
-      - {index: 0, host: harbor-0.example.net, accelerator_slots: 8, memory_mib: 131072}
-      - {index: 1, host: harbor-1.example.net, accelerator_slots: 8, memory_mib: 131072}
-      - {index: 2, host: harbor-2.example.net, accelerator_slots: 8, memory_mib: 131072}
-  - id: stadium
-    district: center
-    latitude: -37.82
-    longitude: 144.98
-    uplink_mbps: 4000
-    machines:
-      - {index: 0, host: stadium-0.example.net, accelerator_slots: 8, memory_mib: 131072}
-      - {index: 1, host: stadium-1.example.net, accelerator_slots: 8, memory_mib: 131072}
-      - {index: 2, host: stadium-2.example.net, accelerator_slots: 8, memory_mib: 131072}
+  - {id: harbor, district: docks, latitude: -37.82, longitude: 144.94}
+  - {id: stadium, district: center, latitude: -37.82, longitude: 144.98}
   - id: airport
     district: north
     latitude: -37.67
     longitude: 144.84
-    uplink_mbps: 4000
     machines:
-      - {index: 0, host: airport-0.example.net, accelerator_slots: 8, memory_mib: 131072}
-      - {index: 1, host: airport-1.example.net, accelerator_slots: 8, memory_mib: 131072}
-      - {index: 2, host: airport-2.example.net, accelerator_slots: 8, memory_mib: 131072}
+      - {index: 0, count: 2}
+      - {index: 2, host: airport-hangar.example.net, memory_mib: 65536}

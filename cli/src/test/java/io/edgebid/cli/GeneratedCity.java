@@ -38,7 +38,7 @@ record GeneratedCity(Path root, List<Path> configFiles) {
         }
         Inventory inventory = Inventory.read(Files.writeString(directory.resolve("inventory.yaml"), yaml));
         CityDirectory city = new CityDirectory(directory.resolve("city"));
-        city.applyInventory(inventory, Set.of(), false);
+        city.applyInventory(inventory, Set.of(), Set.of());
         return new GeneratedCity(
                 city.root(),
                 inventory.listMembers().stream()

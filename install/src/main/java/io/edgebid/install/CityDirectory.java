@@ -5,8 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.VersionedFiles;
-import io.edgebid.core.model.Machine;
-import io.edgebid.core.model.Site;
 import io.edgebid.install.Inventory.Member;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.SecretFiles;
@@ -18,10 +16,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -31,15 +32,25 @@ import java.util.stream.Stream;
  */
 public record CityDirectory(Path root) {
     private static final String STATE_FILE_NAME = "secrets.json";
+    private static final String PENDING_DIRECTORY_NAME = "pending";
     private static final String LOCK_FILE_NAME = "city.lock";
+
+    /** What {@link #applyInventory} does beyond the default. */
+    public enum Option {
+        /** Skips the checks that protect a running city and its data. */
+        FORCE,
+        /** Tells all sites of the added machines. */
+        UPDATE_ALL_SITES
+    }
 
     /**
      * Creates or updates the directory.
      *
      * @param replaced machines whose certificates to revoke although their host is unchanged
-     * @param force skips the checks that protect a running city and its data
      */
-    public InventoryChange applyInventory(Inventory inventory, Set<String> replaced, boolean force) throws IOException {
+    public InventoryChange applyInventory(Inventory inventory, Set<String> replaced, Set<Option> options)
+            throws IOException {
+        boolean force = options.contains(Option.FORCE);
         if (!Files.exists(root.resolve(STATE_FILE_NAME))) {
             if (!force) {
                 checkNoLocalData(inventory);
@@ -54,8 +65,11 @@ public record CityDirectory(Path root) {
                 change.checkSafety(state, inventory);
                 new RemovalCheck(new MachineSurvey(this, state), change.listRevoked()).checkSites();
             }
-            writeFiles(state.applyInventory(inventory, change.listRevoked()));
-            return change;
+            CityState next = state.applyInventory(inventory, change.listRevoked());
+            return change.withChanged(writeFiles(
+                    options.contains(Option.UPDATE_ALL_SITES)
+                            ? next.withDirectoryRevisions(Map.of())
+                            : new DirectoryRevisions(state).assignRevisions(next)));
         }
     }
 
@@ -80,17 +94,17 @@ public record CityDirectory(Path root) {
                             + ": restore that file, or choose another directory for a new city");
                 }
             }
-            writeFiles(CityState.create(inventory));
-            return change;
+            return change.withChanged(writeFiles(CityState.create(inventory)));
         }
     }
 
-    public void replaceState(CityState expected, CityState replacement) throws IOException {
+    /** Returns the machines whose files have changed. */
+    public List<String> replaceState(CityState expected, CityState replacement) throws IOException {
         try (FileChannel _ = acquireLock()) {
             if (!readState().equals(expected)) {
                 throw new IOException(root + " was changed by another command; repeat this one");
             }
-            writeFiles(replacement);
+            return writeFiles(new DirectoryRevisions(expected).assignRevisions(replacement));
         }
     }
 
@@ -106,51 +120,70 @@ public record CityDirectory(Path root) {
         return root.resolve("machines", member.getName());
     }
 
+    /** It has a file for each machine whose files have changed since the operator deleted that one. */
+    public Path getPendingDirectory() {
+        return root.resolve(PENDING_DIRECTORY_NAME);
+    }
+
     private FileChannel acquireLock() throws IOException {
         return LockFiles.acquireLock(root, LOCK_FILE_NAME);
     }
 
-    private void writeFiles(CityState state) throws IOException {
+    /** Returns the machines whose files have changed. */
+    private List<String> writeFiles(CityState state) throws IOException {
         SecretFiles.writeSecret(root.resolve(STATE_FILE_NAME), Json.toPrettyText(state) + "\n");
-        List<DirectoryFile.SiteEntry> sites = state.inventory().sites().stream()
-                .map(site -> createDirectoryEntry(state, site))
-                .toList();
-        SecretFiles.writePublic(
-                root.resolve(NodeFiles.DIRECTORY_FILE_NAME),
-                Json.toText(new DirectoryFile(DirectoryFile.VERSION, sites)) + "\n");
-        List<Member> members = state.inventory().listMembers();
-        for (Member member : members) {
-            writeMachine(state, member);
+        DirectoryRevisions revisions = new DirectoryRevisions(state);
+        Path latestFile = root.resolve(NodeFiles.DIRECTORY_FILE_NAME);
+        writeDirectory(latestFile, revisions.createDirectory(revisions.findLatestRevision()));
+        Map<Integer, Path> filesByRevision = new HashMap<>(Map.of(revisions.findLatestRevision(), latestFile));
+        Files.createDirectories(getPendingDirectory());
+        List<String> changed = new ArrayList<>();
+        for (Inventory.SiteEntry site : state.inventory().sites()) {
+            int revision = revisions.findRevision(site);
+            for (Member member : state.inventory().listMembers(site)) {
+                Path directory = getMachineDirectory(member);
+                List<Object> previousFiles = listFileKeys(directory);
+                writeMachine(state, member);
+                Path file = directory.resolve(NodeFiles.DIRECTORY_FILE_NAME);
+                Path shared = filesByRevision.putIfAbsent(revision, file);
+                if (shared == null) {
+                    writeDirectory(file, revisions.createDirectory(revision));
+                } else {
+                    linkFile(file, shared);
+                }
+                if (!listFileKeys(directory).equals(previousFiles)) {
+                    changed.add(member.getName());
+                    SecretFiles.writePublic(
+                            getPendingDirectory().resolve(member.getName()),
+                            "%s %s %s\n"
+                                    .formatted(member.machine().host(), member.getConfigDirectory(), member.getUser()));
+                }
+            }
         }
-        deleteOtherEntries(
-                root.resolve("machines"), members.stream().map(Member::getName).collect(toSet()));
+        Set<String> names =
+                state.inventory().listMembers().stream().map(Member::getName).collect(toSet());
+        deleteOtherEntries(root.resolve("machines"), names);
+        deleteOtherEntries(getPendingDirectory(), names);
         for (Role role : Role.values()) {
             writeClient(state, role);
         }
+        return changed;
     }
 
-    private static DirectoryFile.SiteEntry createDirectoryEntry(CityState state, Inventory.SiteEntry site) {
-        List<Machine> machines = new ArrayList<>();
-        List<DirectoryFile.NodeEntry> nodes = new ArrayList<>();
-        for (Member member : state.inventory().listMembers(site)) {
-            Inventory.MachineEntry machine = member.machine();
-            while (machines.size() < machine.index()) {
-                machines.add(Machine.createAbsent(machines.size()));
+    private static void writeDirectory(Path file, DirectoryFile directory) throws IOException {
+        SecretFiles.writePublic(file, Json.toText(directory) + "\n");
+    }
+
+    /** A changed file is always replaced, and so has another key or, if the key was used again, another time. */
+    private static List<Object> listFileKeys(Path directory) throws IOException {
+        List<Object> keys = new ArrayList<>();
+        for (Path file : Files.exists(directory) ? FileTrees.listTree(directory) : List.<Path>of()) {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            if (attributes.isRegularFile()) {
+                keys.add(Arrays.asList(file, attributes.fileKey(), attributes.lastModifiedTime()));
             }
-            machines.add(new Machine(machine.index(), machine.acceleratorSlots(), machine.memoryMib()));
-            nodes.add(new DirectoryFile.NodeEntry(
-                    machine.index(),
-                    machine.toAddress().formatPeerAddress(),
-                    state.getMachine(member).minGeneration()));
         }
-        return DirectoryFile.SiteEntry.of(
-                new Site(
-                        site.id(),
-                        Objects.requireNonNullElse(site.district(), ""),
-                        site.uplinkMbps(),
-                        machines,
-                        site.resolvePolicy(state.inventory().policy())),
-                nodes);
+        return keys;
     }
 
     private void writeMachine(CityState state, Member member) throws IOException {
@@ -163,7 +196,7 @@ public record CityDirectory(Path root) {
                 null,
                 member.findProcessExecutor());
         new NodeFiles(directory, directory)
-                .writeNode(member.getId(), member.machine().toAddress(), state.getCredential(member), options);
+                .writeNode(member.getId(), member.machine().address(), state.getCredential(member), options);
         List<TokenFile.Entry> tokens = state.getTokens(member.site().id()).listAccepted().stream()
                 .flatMap(accepted ->
                         Stream.of(Role.values()).map(role -> TokenFile.Entry.of(role, accepted.getToken(role))))
@@ -172,12 +205,11 @@ public record CityDirectory(Path root) {
         SecretFiles.writePublic(directory.resolve(NodeFiles.AUTHORITY_FILE_NAME), state.formatAuthorities());
         SecretFiles.writePublic(directory.resolve(UnitFile.NAME), SystemdUnit.formatUnit(member));
         SecretFiles.writePublic(directory.resolve(AppArmorProfile.FILE_NAME), AppArmorProfile.formatProfile(member));
-        linkFile(directory.resolve(NodeFiles.DIRECTORY_FILE_NAME), root.resolve(NodeFiles.DIRECTORY_FILE_NAME));
     }
 
     /** Copies of the directory would take space in proportion to the square of the machine count. */
     private static void linkFile(Path link, Path target) throws IOException {
-        if (!Files.exists(link) || !Files.isSameFile(link, target)) {
+        if (!Files.exists(link) || Files.mismatch(link, target) >= 0) {
             Path newLink = link.resolveSibling(link.getFileName() + ".new");
             Files.deleteIfExists(newLink);
             Files.move(Files.createLink(newLink, target), link, StandardCopyOption.ATOMIC_MOVE);
@@ -199,7 +231,7 @@ public record CityDirectory(Path root) {
                     site.latitude(),
                     site.longitude(),
                     state.inventory().listMembers(site).stream()
-                            .map(member -> member.machine().toAddress().toApiUrl())
+                            .map(member -> member.machine().address().toApiUrl())
                             .toList(),
                     directory.relativize(tokenFile).toString()));
         }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokens by site id
  * @param machines by {@code SITE.INDEX}; a removed machine stays, so that a reused index gets a higher generation
  * @param previousDataDirectories the earlier values of {@code data_directory}; null if there are none
+ * @param directoryRevisions by {@code SITE.INDEX}, those {@link DirectoryRevisions} that are above 0; null if there are none
  */
 public record CityState(
         int version,
@@ -32,7 +33,8 @@ public record CityState(
         RotatingSecret<Credential> authority,
         Map<String, RotatingSecret<SiteTokens>> tokens,
         Map<String, MachineState> machines,
-        @Nullable List<String> previousDataDirectories) {
+        @Nullable List<String> previousDataDirectories,
+        @Nullable Map<String, Integer> directoryRevisions) {
     static final int VERSION = 1;
 
     /** One token for each role. */
@@ -85,6 +87,17 @@ public record CityState(
         machines = new TreeMap<>(machines);
     }
 
+    /** Creates a state in which all sites have the same directory. */
+    public CityState(
+            int version,
+            Inventory inventory,
+            RotatingSecret<Credential> authority,
+            Map<String, RotatingSecret<SiteTokens>> tokens,
+            Map<String, MachineState> machines,
+            @Nullable List<String> previousDataDirectories) {
+        this(version, inventory, authority, tokens, machines, previousDataDirectories, null);
+    }
+
     static CityState create(Inventory inventory) {
         return new CityState(
                         VERSION,
@@ -109,6 +122,21 @@ public record CityState(
         return state.issueMissingSecrets();
     }
 
+    Map<String, Integer> getDirectoryRevisions() {
+        return directoryRevisions == null ? Map.of() : directoryRevisions;
+    }
+
+    CityState withDirectoryRevisions(Map<String, Integer> revisions) {
+        return new CityState(
+                VERSION,
+                inventory,
+                authority,
+                tokens,
+                machines,
+                previousDataDirectories,
+                revisions.isEmpty() ? null : new TreeMap<>(revisions));
+    }
+
     public CityState rotateAuthority(Stage stage) {
         CityState state = new CityState(
                 VERSION,
@@ -116,7 +144,8 @@ public record CityState(
                 authority.advanceTo(stage, this::generateNextAuthority),
                 tokens,
                 machines,
-                previousDataDirectories);
+                previousDataDirectories,
+                directoryRevisions);
         if (!state.authority.active().equals(authority.active())) {
             state.machines.replaceAll(
                     (_, machine) -> new MachineState(machine.generation, machine.minGeneration, null));
@@ -125,7 +154,8 @@ public record CityState(
     }
 
     public CityState rotateCertificates(Stage stage, Predicate<String> isSiteSelected) {
-        CityState state = new CityState(VERSION, inventory, authority, tokens, machines, previousDataDirectories);
+        CityState state = new CityState(
+                VERSION, inventory, authority, tokens, machines, previousDataDirectories, directoryRevisions);
         for (Member member : inventory.listMembers()) {
             if (isSiteSelected.test(member.site().id())) {
                 state.machines.put(member.getName(), getMachine(member).advanceTo(stage));
@@ -135,7 +165,8 @@ public record CityState(
     }
 
     public CityState rotateTokens(Stage stage, Predicate<String> isSiteSelected) {
-        CityState state = new CityState(VERSION, inventory, authority, tokens, machines, previousDataDirectories);
+        CityState state = new CityState(
+                VERSION, inventory, authority, tokens, machines, previousDataDirectories, directoryRevisions);
         state.tokens.replaceAll(
                 (site, secret) -> isSiteSelected.test(site) ? secret.advanceTo(stage, SiteTokens::generate) : secret);
         return state;
@@ -214,12 +245,17 @@ public record CityState(
         return machineName.substring(0, machineName.lastIndexOf('.'));
     }
 
+    static int parseIndex(String machineName) {
+        return Integer.parseInt(machineName.substring(machineName.lastIndexOf('.') + 1));
+    }
+
     MachineState getMachine(Member member) {
         return machines.getOrDefault(member.getName(), new MachineState(0, 0, null));
     }
 
     private CityState issueMissingSecrets() {
-        CityState state = new CityState(VERSION, inventory, authority, Map.of(), machines, previousDataDirectories);
+        CityState state = new CityState(
+                VERSION, inventory, authority, Map.of(), machines, previousDataDirectories, directoryRevisions);
         for (Inventory.SiteEntry site : inventory.sites()) {
             state.tokens.put(site.id(), tokens.getOrDefault(site.id(), RotatingSecret.of(SiteTokens.generate())));
         }

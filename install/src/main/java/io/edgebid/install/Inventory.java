@@ -7,7 +7,6 @@ import static io.edgebid.api.ApiLimits.checkName;
 import static io.edgebid.api.ApiLimits.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.api.Hosts;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.VersionedFiles;
 import io.edgebid.core.model.Directory;
@@ -25,7 +24,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The operator's description of a city, as written. See docs/inventory.md. */
+/** The operator's description of a city, as written but with {@code site_defaults} applied. See docs/inventory.md. */
 public record Inventory(
         int version,
         @Nullable String name,
@@ -36,8 +35,13 @@ public record Inventory(
         @Nullable SitePolicy policy,
         @Nullable ProcessExecutorConfig processExecutor,
         @Nullable Boolean simulateTasks,
+        @Nullable Map<String, MachineType> machineTypes,
+        @Nullable SiteDefaults siteDefaults,
         List<SiteEntry> sites) {
     static final int VERSION = 1;
+
+    /** A few lines can describe millions. The secrets of this many fit in a file that can be read again. */
+    private static final int MAX_MACHINE_COUNT = 100_000;
 
     private static final Map<String, Double> DEFAULT_POLICY = Map.of("high_watermark", 0.9);
 
@@ -46,11 +50,20 @@ public record Inventory(
         checkDirectory("install_directory", installDirectory);
         checkDirectory("config_directory", configDirectory);
         checkDirectory("data_directory", dataDirectory);
-        sites = List.copyOf(sites);
         checkRange("sites: the number of sites", sites.size(), 1, Directory.MAX_SITE_COUNT);
+        Map<String, MachineType> types = requireNonNullElse(machineTypes, Map.of());
+        SiteDefaults defaults = requireNonNullElse(siteDefaults, SiteDefaults.NONE);
+        var _ = MachineEntry.findType("site_defaults.machine_type", defaults.machineType, types);
+        sites = sites.stream().map(site -> site.inheritFrom(defaults)).toList();
+        checkRange(
+                "sites: the number of machines",
+                sites.stream().mapToInt(SiteEntry::countMachines).sum(),
+                0,
+                MAX_MACHINE_COUNT);
         Map<String, String> owners = new HashMap<>();
-        for (int entryIndex = 0; entryIndex < sites.size(); entryIndex++) {
-            checkSite("sites[" + entryIndex + "]", sites.get(entryIndex), policy, owners);
+        for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
+            checkSite(siteIndex, sites.get(siteIndex), policy, owners);
+            checkMachines(siteIndex, sites.get(siteIndex), defaults, types, owners);
         }
         checkDistrictSpellings(sites.stream().map(SiteEntry::district).toList());
     }
@@ -65,13 +78,19 @@ public record Inventory(
     private void checkExecution() {
         boolean simulated = Boolean.TRUE.equals(simulateTasks);
         checkPlaceholders("", processExecutor);
+        getTypes()
+                .forEach((typeName, type) ->
+                        checkPlaceholders("machine_types." + typeName + ".", type.processExecutor()));
         for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
             SiteEntry site = sites.get(siteIndex);
             checkPlaceholders("sites[" + siteIndex + "].", site.processExecutor);
-            for (int entryIndex = 0; entryIndex < site.machines.size(); entryIndex++) {
-                Member member = new Member(this, site, site.machines.get(entryIndex));
-                String path = "sites[" + siteIndex + "].machines[" + entryIndex + "]";
-                checkPlaceholders(path + ".", member.machine.processExecutor);
+            for (int entryIndex = 0; entryIndex < site.listEntries().size(); entryIndex++) {
+                MachineEntry entry = site.listEntries().get(entryIndex);
+                Member member = new Member(
+                        this, site, entry.resolveMachines(site, getTypes()).getFirst());
+                String path = formatEntryPath(
+                        siteIndex, site, requireNonNullElse(siteDefaults, SiteDefaults.NONE), entryIndex);
+                checkPlaceholders(path + ".", entry.processExecutor());
                 if (simulated && member.findProcessExecutor() != null) {
                     throw new IllegalArgumentException("simulate_tasks: must not be true, since machine "
                             + member.getName() + " has a process_executor");
@@ -79,7 +98,7 @@ public record Inventory(
                 if (!simulated && member.findProcessExecutor() == null) {
                     throw new IllegalArgumentException(path + ": machine "
                             + member.getName() + " has no process_executor, so it could start no task: give the city,"
-                            + " site or machine one, or set simulate_tasks: true to only pretend that tasks run");
+                            + " site, type or machine one, or set simulate_tasks: true to only pretend that tasks run");
                 }
             }
         }
@@ -107,18 +126,48 @@ public record Inventory(
         return Path.of(requireNonNullElse(dataDirectory, "/var/lib/edgebid")).normalize();
     }
 
+    private Map<String, MachineType> getTypes() {
+        return requireNonNullElse(machineTypes, Map.of());
+    }
+
+    private static String formatEntryPath(int siteIndex, SiteEntry site, SiteDefaults defaults, int entryIndex) {
+        String owner = site.listEntries().equals(defaults.machines) ? "site_defaults" : "sites[" + siteIndex + "]";
+        return owner + ".machines[" + entryIndex + "]";
+    }
+
     /** {@code owners} has the key path of each id and address so far. */
+    private static void checkMachines(
+            int siteIndex,
+            SiteEntry site,
+            SiteDefaults defaults,
+            Map<String, MachineType> types,
+            Map<String, String> owners) {
+        var _ = MachineEntry.findType("sites[" + siteIndex + "].machine_type", site.machineType, types);
+        for (int entryIndex = 0; entryIndex < site.listEntries().size(); entryIndex++) {
+            String path = formatEntryPath(siteIndex, site, defaults, entryIndex);
+            List<MachineConfig> machines;
+            try {
+                machines = site.listEntries().get(entryIndex).resolveMachines(site, types);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(path + ": " + e.getMessage() + " (site " + site.id + ")", e);
+            }
+            for (MachineConfig machine : machines) {
+                NodeAddress address = machine.address();
+                checkUnique(path + ".index", "machine " + new NodeId(site.id, machine.index()), owners);
+                checkUnique(path + ".peer_port", "port " + address.peerPort() + " of " + address.host(), owners);
+                checkUnique(path + ".api_port", "port " + address.apiPort() + " of " + address.host(), owners);
+            }
+        }
+    }
+
     private static void checkSite(
-            String path, SiteEntry site, @Nullable SitePolicy cityPolicy, Map<String, String> owners) {
+            int siteIndex, SiteEntry site, @Nullable SitePolicy cityPolicy, Map<String, String> owners) {
+        String path = "sites[" + siteIndex + "]";
         // Ids become directory names, which may ignore letter case.
         checkUnique(path + ".id", "site id " + site.id.toLowerCase(Locale.ROOT), owners);
-        for (int entryIndex = 0; entryIndex < site.machines.size(); entryIndex++) {
-            String machinePath = path + ".machines[" + entryIndex + "]";
-            MachineEntry machine = site.machines.get(entryIndex);
-            NodeAddress address = machine.toAddress();
-            checkUnique(machinePath + ".index", "machine " + new NodeId(site.id, machine.index), owners);
-            checkUnique(machinePath + ".peer_port", "port " + address.peerPort() + " of " + address.host(), owners);
-            checkUnique(machinePath + ".api_port", "port " + address.apiPort() + " of " + address.host(), owners);
+        if (site.uplinkMbps == null || site.machines == null) {
+            throw new IllegalArgumentException(path + (site.uplinkMbps == null ? ".uplink_mbps" : ".machines")
+                    + ": required key is missing: set it here or in site_defaults");
         }
         try {
             var _ = site.resolvePolicy(cityPolicy);
@@ -136,7 +185,7 @@ public record Inventory(
     }
 
     /** The pattern excludes every character that a systemd unit would interpret. */
-    private static void checkDirectory(String field, @Nullable String value) {
+    static void checkDirectory(String field, @Nullable String value) {
         checkPattern(field, value, "/[\\w./+-]{1,255}", "an absolute path of letters, digits and ._+-");
     }
 
@@ -151,34 +200,84 @@ public record Inventory(
         return sites.stream().flatMap(site -> listMembers(site).stream()).toList();
     }
 
-    List<Member> listMembers(SiteEntry site) {
-        return site.machines.stream()
-                .sorted(Comparator.comparingInt(MachineEntry::index))
+    public List<Member> listMembers(SiteEntry site) {
+        return site.listEntries().stream()
+                .flatMap(entry -> entry.resolveMachines(site, getTypes()).stream())
+                .sorted(Comparator.comparingInt(MachineConfig::index))
                 .map(machine -> new Member(this, site, machine))
                 .toList();
     }
 
-    /** One site. */
+    /** The keys that a site has unless it sets them itself. */
+    public record SiteDefaults(
+            @Nullable String district,
+            @Nullable Integer uplinkMbps,
+            @Nullable String machineType,
+            @Nullable String host,
+            @Nullable List<MachineEntry> machines) {
+        static final SiteDefaults NONE = new SiteDefaults(null, null, null, null, null);
+
+        public SiteDefaults {
+            if (district != null) {
+                checkName("district", district);
+            }
+            checkRange("uplink_mbps", requireNonNullElse(uplinkMbps, 0), 0, MAX_RESOURCE_AMOUNT);
+            host = MachineEntry.normalizeHost(host);
+            if (machines != null) {
+                machines = List.copyOf(machines);
+                int machineCount =
+                        machines.stream().mapToInt(MachineEntry::countMachines).sum();
+                checkRange("machines: the number of machines", machineCount, 1, Site.MAX_MACHINE_COUNT);
+            }
+        }
+    }
+
+    /**
+     * One site. In an {@link Inventory}, {@code uplinkMbps} and {@code machines} are never null.
+     *
+     * @param machineType with {@code host}, what its machines have unless they set their own
+     */
     public record SiteEntry(
             String id,
             @Nullable String district,
             @Nullable Double latitude,
             @Nullable Double longitude,
-            int uplinkMbps,
+            @Nullable Integer uplinkMbps,
             @Nullable SitePolicy policy,
             @Nullable ProcessExecutorConfig processExecutor,
-            List<MachineEntry> machines) {
+            @Nullable String machineType,
+            @Nullable String host,
+            @Nullable List<MachineEntry> machines) {
         public SiteEntry {
             checkPattern(
                     "id", id, "\\p{Alnum}[\\w.-]{0,63}", "1 to 64 ASCII letters, digits and, after the first, ._-");
-            if (district != null) {
-                checkName("district", district);
-            }
             checkDecimalRange("latitude", latitude, -90, 90);
             checkDecimalRange("longitude", longitude, -180, 180);
-            checkRange("uplink_mbps", uplinkMbps, 0, MAX_RESOURCE_AMOUNT);
-            machines = List.copyOf(machines);
-            checkRange("machines: the number of machines", machines.size(), 1, Site.MAX_MACHINE_COUNT);
+            SiteDefaults checked = new SiteDefaults(district, uplinkMbps, machineType, host, machines);
+            host = checked.host;
+            machines = checked.machines;
+        }
+
+        private List<MachineEntry> listEntries() {
+            return requireNonNullElse(machines, List.of());
+        }
+
+        private int countMachines() {
+            return listEntries().stream().mapToInt(MachineEntry::countMachines).sum();
+        }
+
+        private SiteEntry inheritFrom(SiteDefaults defaults) {
+            return new SiteEntry(
+                    id,
+                    district == null ? defaults.district : district,
+                    latitude,
+                    longitude,
+                    uplinkMbps == null ? defaults.uplinkMbps : uplinkMbps,
+                    policy,
+                    processExecutor,
+                    machineType == null ? defaults.machineType : machineType,
+                    host == null ? defaults.host : host,
+                    machines == null ? defaults.machines : machines);
         }
 
         /** Takes each key from the site, else from the city, else from the defaults. */
@@ -190,49 +289,10 @@ public record Inventory(
         }
     }
 
-    /** One machine. Its {@code index} is explicit, so that removing another machine does not change it. */
-    public record MachineEntry(
-            int index,
-            String host,
-            int acceleratorSlots,
-            int memoryMib,
-            @Nullable Integer peerPort,
-            @Nullable Integer apiPort,
-            @Nullable String listenHost,
-            @Nullable String configDirectory,
-            @Nullable ProcessExecutorConfig processExecutor) {
-        private static final int DEFAULT_API_PORT = 7400;
-        private static final int DEFAULT_PEER_PORT = 7401;
-
-        public MachineEntry {
-            checkRange("index", index, 0, Site.MAX_MACHINE_COUNT - 1);
-            checkRange("accelerator_slots", acceleratorSlots, 0, MAX_RESOURCE_AMOUNT);
-            checkRange("memory_mib", memoryMib, 0, MAX_RESOURCE_AMOUNT);
-            checkDirectory("config_directory", configDirectory);
-            host = host.toLowerCase(Locale.ROOT);
-            var _ = createAddress(host, listenHost, peerPort, apiPort);
-        }
-
-        public NodeAddress toAddress() {
-            return createAddress(host, listenHost, peerPort, apiPort);
-        }
-
-        /** The wildcard also works behind NAT, and where a host resolves its own name to loopback. */
-        private static NodeAddress createAddress(
-                String host, @Nullable String listenHost, @Nullable Integer peerPort, @Nullable Integer apiPort) {
-            String wildcard = host.contains(":") ? "::" : "0.0.0.0";
-            return new NodeAddress(
-                    host,
-                    requireNonNullElse(listenHost, Hosts.isLoopback(host) ? host : wildcard),
-                    requireNonNullElse(peerPort, DEFAULT_PEER_PORT),
-                    requireNonNullElse(apiPort, DEFAULT_API_PORT));
-        }
-    }
-
     /** A machine with the site and city whose settings it inherits. */
-    public record Member(Inventory city, SiteEntry site, MachineEntry machine) {
+    public record Member(Inventory city, SiteEntry site, MachineConfig machine) {
         public NodeId getId() {
-            return new NodeId(site.id, machine.index);
+            return new NodeId(site.id, machine.index());
         }
 
         public String getName() {
@@ -249,7 +309,7 @@ public record Inventory(
 
         Path getConfigDirectory() {
             return Path.of(requireNonNullElse(
-                    machine.configDirectory, requireNonNullElse(city.configDirectory, "/etc/edgebid")));
+                    machine.configDirectory(), requireNonNullElse(city.configDirectory, "/etc/edgebid")));
         }
 
         /** A subdirectory, so that a host can run several machines or be reused for another. */
@@ -259,7 +319,7 @@ public record Inventory(
 
         @Nullable
         ProcessExecutorConfig findProcessExecutor() {
-            return Stream.of(machine.processExecutor, site.processExecutor, city.processExecutor)
+            return Stream.of(machine.processExecutor(), site.processExecutor, city.processExecutor)
                     .filter(Objects::nonNull)
                     .findFirst()
                     .orElse(null);

@@ -17,8 +17,9 @@ import java.util.stream.Stream;
  * The machines, as {@code SITE.INDEX}, in which two inventories differ.
  *
  * @param replaced they keep their index, on another host or on the operator's order
+ * @param changed those whose generated files have changed
  */
-public record InventoryChange(List<String> added, List<String> removed, List<String> replaced) {
+public record InventoryChange(List<String> added, List<String> removed, List<String> replaced, List<String> changed) {
     static InventoryChange compareMembers(List<Member> before, List<Member> after, Set<String> replacedByOperator) {
         Map<String, String> oldHosts = new LinkedHashMap<>();
         before.forEach(member -> oldHosts.put(member.getName(), member.machine().host()));
@@ -36,7 +37,11 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
             throw new IllegalArgumentException(
                     "--replace must name existing machines as SITE.INDEX, got " + replacedByOperator);
         }
-        return new InventoryChange(added, List.copyOf(oldHosts.keySet()), replaced);
+        return new InventoryChange(added, List.copyOf(oldHosts.keySet()), replaced, List.of());
+    }
+
+    InventoryChange withChanged(List<String> names) {
+        return new InventoryChange(added, removed, replaced, names);
     }
 
     Set<String> listRevoked() {

@@ -108,7 +108,7 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
         String expectedDigest =
                 ConfigFiles.of(configFile, NodeConfig.read(configFile)).computeDigest();
         String siteId = member.site().id();
-        URI url = member.machine().toAddress().toApiUrl();
+        URI url = member.machine().address().toApiUrl();
         SiteAccess access = new SiteAccess(
                 siteId, List.of(url), state.getTokens(siteId).active().readOnly(), state.formatAuthorities());
         return new SiteClient(transport, access)

@@ -70,10 +70,63 @@ class CityDirectoryTest {
     }
 
     @Test
+    void pendingFilesNameEachChangedMachineUntilTheyAreDeleted() throws IOException {
+        assertThat(city.getPendingDirectory().resolve("a.1")).hasContent("a1.test /etc/edgebid edgebid");
+        FileTrees.deleteTree(city.getPendingDirectory());
+        String text = TEXT.replace("a1.test,", "a1.test, config_directory: /srv/a,");
+
+        assertThat(applyInventory(text).changed()).containsExactly("a.1");
+        assertThat(applyInventory(text).changed()).isEmpty();
+
+        assertThat(city.getPendingDirectory().toFile().list()).containsExactly("a.1");
+        assertThat(city.getPendingDirectory().resolve("a.1")).hasContent("a1.test /srv/a edgebid");
+    }
+
+    @Test
+    void addedMachineChangesOnlyItsSiteAndKnowsEveryEarlierOne() throws IOException {
+        assertThat(applyInventory(addMachine(TEXT, "b", 1)).changed()).containsExactly("b.0", "b.1");
+        String text = addMachine(addMachine(TEXT, "b", 1), "a", 4);
+        assertThat(applyInventory(text).changed()).containsExactly("a.0", "a.1", "a.2", "a.3", "a.4");
+        assertThat(applyInventory(text).changed()).isEmpty();
+
+        assertThat(readDirectory().parsePeers()).containsKeys(new NodeId("a", 4), new NodeId("b", 1));
+        CityState state = city.readState();
+        assertThat(city.replaceState(state, state.rotateTokens(Stage.PREPARE, "b"::equals)))
+                .containsExactly("b.0", "b.1");
+        assertThat(city.applyInventory(state.inventory(), Set.of(), Set.of(CityDirectory.Option.UPDATE_ALL_SITES))
+                        .changed())
+                .containsExactly("b.0", "b.1");
+    }
+
+    @Test
+    void everySiteLearnsOfTheRemovalOfAnAddedMachineAndOfTheReuseOfItsIndex() throws IOException {
+        applyInventory(addMachine(TEXT, "a", 4));
+
+        assertThat(applyInventory(TEXT).changed()).contains("b.0");
+        assertThat(readDirectory("b.0").toDirectory().getSite("a").isAppendedIndex(4))
+                .isFalse();
+
+        assertThat(applyInventory(addMachine(TEXT, "a", 4)).changed()).contains("b.0");
+        assertThat(readDirectory("b.0").parsePeers().get(new NodeId("a", 4)).minCertificateGeneration())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void everySiteLearnsThatAnAddedMachinesCertificateIsRevoked() throws IOException {
+        applyInventory(addMachine(TEXT, "a", 4));
+
+        applyInventory(addMachine(TEXT, "a", 4), "a.4");
+
+        assertThat(readDirectory("b.0").parsePeers().get(new NodeId("a", 4)).minCertificateGeneration())
+                .isEqualTo(1);
+    }
+
+    @Test
     void refusedChangesChangeNoFile() throws IOException {
         assertThatThrownBy(() -> applyInventory(TEXT.replace("id: b", "id: c")))
                 .hasMessageContaining("no longer has site b");
-        city.applyInventory(Inventory.read(directory.resolve("city.yaml")), Set.of(), true);
+        city.applyInventory(
+                Inventory.read(directory.resolve("city.yaml")), Set.of(), Set.of(CityDirectory.Option.FORCE));
         Map<String, String> expected = readFiles();
 
         assertThatThrownBy(() -> applyInventory(TEXT.replace(".test", ".example")))
@@ -162,13 +215,24 @@ class CityDirectoryTest {
         }
     }
 
-    private void applyInventory(String text, String... replaced) throws IOException {
-        city.applyInventory(
-                Inventory.read(Files.writeString(directory.resolve("city.yaml"), text)), Set.of(replaced), false);
+    private InventoryChange applyInventory(String text, String... replaced) throws IOException {
+        return city.applyInventory(
+                Inventory.read(Files.writeString(directory.resolve("city.yaml"), text)), Set.of(replaced), Set.of());
     }
 
     private DirectoryFile readDirectory() {
-        return DirectoryFile.read(city.root().resolve("machines/a.0/directory.json"));
+        return readDirectory("a.0");
+    }
+
+    private DirectoryFile readDirectory(String machine) {
+        return DirectoryFile.read(city.root().resolve("machines", machine, "directory.json"));
+    }
+
+    private static String addMachine(String text, String site, int index) {
+        String entry = "{index: %d, host: %s%1$d.test, accelerator_slots: 4, memory_mib: 64}".formatted(index, site);
+        return site.equals("a")
+                ? text.replace("machines:\n", "machines:\n      - " + entry + "\n")
+                : text.replace("machines: [", "machines: [" + entry + ", ");
     }
 
     private Map<String, String> readFiles() throws IOException {

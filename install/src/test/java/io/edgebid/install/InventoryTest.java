@@ -8,6 +8,8 @@ import io.edgebid.core.model.SitePolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,27 @@ class InventoryTest {
                 policy: {low_watermark: 0.6}
                 machines: [{index: 0, host: 192.0.2.1, accelerator_slots: 4, memory_mib: 64}]
             simulate_tasks: true
+            """;
+
+    static final String TYPED_TEXT = """
+            version: 1
+            simulate_tasks: true
+            machine_types:
+              small: {accelerator_slots: 4, memory_mib: 64}
+              shared: {devices: [{id: "0", slots: 8}, {id: MIG-5c89, slots: 2}], memory_mib: 128}
+            site_defaults:
+              uplink_mbps: 100
+              machine_type: small
+              host: "{site}-{index}.test"
+              machines: [{index: 0, count: 3}]
+            sites:
+              - id: a
+              - {id: b, machine_type: shared, uplink_mbps: 200}
+              - id: c
+                host: "10.0.0.{index}"
+                machines:
+                  - {index: 10, count: 2, type: shared, memory_mib: 32}
+                  - {index: 3, host: c3.test, type: shared, accelerator_slots: 1}
             """;
 
     @TempDir
@@ -92,6 +115,68 @@ class InventoryTest {
     void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {
         assertThatThrownBy(() -> readInventory("city.yaml", TEXT.replace(original, replacement)))
                 .hasMessageContainingAll("city.yaml, line " + expectedLine + ": ", expectedCause);
+    }
+
+    @Test
+    void machinesInheritFromTheirTypeTheirSiteAndTheDefaults() throws IOException {
+        Inventory inventory = readInventory("city.yaml", TYPED_TEXT);
+
+        assertThat(inventory.listMembers())
+                .map(member -> "%s %s %d %d %d %d"
+                        .formatted(
+                                member.getName(),
+                                member.machine().host(),
+                                member.site().uplinkMbps(),
+                                member.machine().capacity().acceleratorSlots(),
+                                member.machine().capacity().listDevices().size(),
+                                member.machine().capacity().memoryMib()))
+                .containsExactly(
+                        "a.0 a-0.test 100 4 0 64",
+                        "a.1 a-1.test 100 4 0 64",
+                        "a.2 a-2.test 100 4 0 64",
+                        "b.0 b-0.test 200 10 2 128",
+                        "b.1 b-1.test 200 10 2 128",
+                        "b.2 b-2.test 200 10 2 128",
+                        "c.3 c3.test 100 1 0 128",
+                        "c.10 10.0.0.10 100 10 2 32",
+                        "c.11 10.0.0.11 100 10 2 32");
+        assertThat(readInventory("stored.json", Json.toText(inventory))).isEqualTo(inventory);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            machine_type: small  | machine_type: smal   | 8  | must be one of the machine_types [small, shared], got "smal"
+            machine_type: shared | machine_type: large  | 13 | got "large"
+            2, type: shared      | 2, type: large       | 17 | got "large"
+            machine_type: small  | ''                   | 10 | accelerator_slots: required key is missing
+            , memory_mib: 64     | ''                   | 10 | memory_mib: required key is missing
+            uplink_mbps: 100     | ''                   | 12 | uplink_mbps: required key is missing
+            {site}-{index}       | {name}-{index}       | 9  | only the placeholders {site} and {index}
+            {site}-{index}       | {index}              | 10 | port 7401 of 0.test is already used
+            0.{index}            | 0.1                  | 17 | host must have {index}, since count is 2
+            count: 3             | count: 0             | 10 | count must be from 1
+            index: 10            | index: 999           | 17 | count must be from 1 to 1
+            index: 3             | index: 11            | 18 | machine c/11 is already used
+            id: "0"              | id: 0                | 5  | so quote it: "0"
+            id: "0"              | id: "0,1"            | 5  | id must have 1 to 64
+            id: "0"              | id: mig-5C89         | 5  | duplicate id MIG-5c89
+            slots: 2             | slots: 0             | 5  | slots must be from 1 to 1024
+            mib: 128             | mib: 128, accelerator_slots: 9 | 5 | accelerator_slots must be 10
+            mib: 128             | 'mib: 128, process_executor: {models: {m: {command: ["{gpu}"]}}}' | 5 | {gpu}
+            """)
+    void namesTheLineOfAnErrorInTypesAndDefaults(
+            String original, String replacement, int expectedLine, String expectedCause) {
+        assertThatThrownBy(() -> readInventory("city.yaml", TYPED_TEXT.replace(original, replacement)))
+                .hasMessageContainingAll("city.yaml, line " + expectedLine + ": ", expectedCause);
+    }
+
+    @Test
+    void refusesTooManyMachinesBeforeItExpandsThem() {
+        String sites =
+                IntStream.range(0, 9000).mapToObj("  - id: s%d\n"::formatted).collect(Collectors.joining());
+
+        assertThatThrownBy(() -> readInventory("city.yaml", TYPED_TEXT.replace("count: 3", "count: 1000") + sites))
+                .hasMessageContaining("the number of machines must be from 0 to 100000");
     }
 
     @Test

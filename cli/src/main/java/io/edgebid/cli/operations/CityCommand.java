@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -73,7 +74,8 @@ public final class CityCommand {
             lines.add("The first generated certificate expires at %s, and the authority at %s."
                     .formatted(summary.certificateExpiry(), summary.authorityExpiry()));
             if (machines == null) {
-                lines.add("Next: copy " + path.resolve("machines", "SITE.INDEX") + " to every machine, and "
+                lines.add("Next: copy " + path.resolve("machines", "SITE.INDEX") + " to each machine in "
+                        + new CityDirectory(path).getPendingDirectory() + " (docs/operations.md has the loop), and "
                         + path.resolve("clients", "ROLE") + " to every client.");
             }
             summary.pendingStages()
@@ -162,24 +164,37 @@ public final class CityCommand {
                         "Accept a change that is unsafe for a running site, such as its removal or a new data_directory.")
         private boolean force;
 
+        @Option(
+                names = "--update-all-sites",
+                description = "Tell every site of the added machines. Nodes before release 0.4.0 need that.")
+        private boolean updatesAllSites;
+
         @Override
         public Integer call() throws IOException {
             Inventory inventory = Inventory.read(inventoryFile);
-            InventoryChange change = new CityDirectory(path).applyInventory(inventory, replaced, force);
+            Set<CityDirectory.Option> options = EnumSet.noneOf(CityDirectory.Option.class);
+            if (force) {
+                options.add(CityDirectory.Option.FORCE);
+            }
+            if (updatesAllSites) {
+                options.add(CityDirectory.Option.UPDATE_ALL_SITES);
+            }
+            InventoryChange change = new CityDirectory(path).applyInventory(inventory, replaced, options);
             for (Inventory.SiteEntry site : inventory.sites()) {
-                if (site.machines().size() < Site.VOTER_COUNT) {
+                if (inventory.listMembers(site).size() < Site.VOTER_COUNT) {
                     outputOptions.printDiagnostic("warning: site " + site.id()
                             + " has fewer than 3 machines, so it tolerates no crash or restart");
                 }
             }
             printSummary(
-                    "%d sites, %d machines. Added: %s. Removed: %s. Replaced: %s."
+                    "%d sites, %d machines. Added: %s. Removed: %s. Replaced: %s.%nChanged files: %s."
                             .formatted(
                                     inventory.sites().size(),
                                     inventory.listMembers().size(),
                                     formatNames(change.added()),
                                     formatNames(change.removed()),
-                                    formatNames(change.replaced())),
+                                    formatNames(change.replaced()),
+                                    formatNames(change.changed())),
                     change,
                     null);
             return ExitCodes.SUCCESS;
@@ -277,8 +292,13 @@ public final class CityCommand {
             if (changed && !force) {
                 checkPreviousStage(state);
             }
-            new CityDirectory(path).replaceState(state, rotated);
-            printSummary(changed ? "Generated the files of this stage." : "This stage changes nothing.", null, null);
+            List<String> changedMachines = new CityDirectory(path).replaceState(state, rotated);
+            printSummary(
+                    changed
+                            ? "Generated the files of this stage. Changed files: " + formatNames(changedMachines) + "."
+                            : "This stage changes nothing.",
+                    null,
+                    null);
             return ExitCodes.SUCCESS;
         }
 

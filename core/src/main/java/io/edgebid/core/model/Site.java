@@ -45,6 +45,11 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
                 .toList();
     }
 
+    /** Returns whether the index is above the list, so that a newer directory may have added a machine with it. */
+    public boolean isAppendedIndex(int index) {
+        return !machines.isEmpty() && index >= machines.size() && index < MAX_MACHINE_COUNT;
+    }
+
     /** Returns the nodes that form the site's first Raft group. */
     public List<Integer> listInitialVoters() {
         return listNodes().stream().limit(VOTER_COUNT).toList();

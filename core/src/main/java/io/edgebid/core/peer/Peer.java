@@ -200,8 +200,11 @@ public final class Peer {
         }
     }
 
-    /** A peer whose directory is newer may name a node that this site has no address for. */
+    /** A peer whose directory is newer may name a node that this site refuses. An appended one connects by itself. */
     private boolean isNode(int index) {
+        if (site.isAppendedIndex(index)) {
+            return true;
+        }
         return index >= 0
                 && index < site.machines().size()
                 && site.machines().get(index).node() == index

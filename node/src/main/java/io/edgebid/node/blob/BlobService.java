@@ -152,11 +152,7 @@ public final class BlobService implements BlobStore {
     }
 
     private void storeBlob(NodeId leader, StoreBlob store) {
-        // The leader's directory may be newer.
-        List<Integer> knownNodes = owner.listNodes(store.getSourceSite());
-        List<NodeId> sources = toNodeIds(
-                store.getSourceSite(),
-                store.getSourceNodesList().stream().filter(knownNodes::contains).toList());
+        List<NodeId> sources = toNodeIds(store.getSourceSite(), store.getSourceNodesList());
         fetcher.fetchBlob(store.getBlob(), sources, store.getCopyId(), result -> {
             StoreBlobResult.Builder reply =
                     StoreBlobResult.newBuilder().setCopyId(store.getCopyId()).setStored(result == Result.STORED);

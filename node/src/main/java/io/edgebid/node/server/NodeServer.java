@@ -86,6 +86,7 @@ public final class NodeServer {
         systemd = new SystemdNotifier(loop, System.getenv());
         transport = new Transport(
                 id, config.peers(), loop, loaded.tls(), createEmulator(), new RateLimitedLog(loop, LOG::warn));
+        transport.acceptAppendedNodes(config.settings().directory());
         Channel peerListener = transport.bindListener(config.peerListenAddress(), (_, _, _) -> {});
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         // Bound again after the warm-up. Until then clients and peers are refused, instead of waiting for a timeout.
@@ -194,6 +195,7 @@ public final class NodeServer {
 
     private void applyConfig(LoadedConfig reloaded) {
         loaded = reloaded;
+        transport.acceptAppendedNodes(reloaded.config().settings().directory());
         transport.reconfigure(reloaded.config().peers(), reloaded.tls());
         bridge.executeAfterReplies(() -> apiServer.replaceTokens(reloaded.tokens()));
         node.replaceDirectory(reloaded.config().settings().directory());

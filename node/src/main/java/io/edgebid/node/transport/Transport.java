@@ -2,6 +2,7 @@ package io.edgebid.node.transport;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
@@ -64,6 +65,7 @@ public final class Transport implements Network {
     private final SequencedSet<Connection> incomingHandshakes = new LinkedHashSet<>();
     private Map<NodeId, PeerEntry> entries;
     private PeerTls tls;
+    private Directory directory = new Directory(List.of());
     private Collection<NodeId> keptNodes = List.of();
     private FrameReceiver receiver = (_, _, _) -> {};
 
@@ -96,6 +98,14 @@ public final class Transport implements Network {
         addressCache = new AddressCache(loop, resolver, warningLog);
     }
 
+    /**
+     * Also accepts the nodes that other sites have appended to their lists in {@code newDirectory}. Their addresses are
+     * unknown, so they are reached only over the connections that they open. Called before {@link #reconfigure}.
+     */
+    public void acceptAppendedNodes(Directory newDirectory) {
+        directory = newDirectory;
+    }
+
     /** Keeps the peers' last known addresses on {@code disk}, across restarts. Called before any connection exists. */
     public void restoreAddresses(Disk disk) {
         addressCache.restoreAddresses(disk);
@@ -124,6 +134,10 @@ public final class Transport implements Network {
     @Override
     public void send(NodeId destination, Frame frame) {
         Peer peer = findPeer(destination, frame.hasBlobTransfer());
+        if (peer != null && peer.isForBlobs() && !peer.isConnected() && isAppended(destination)) {
+            // This is a request. The node opens a connection for the chunks with which it replies.
+            peer = findPeer(destination, /* forBlobs= */ false);
+        }
         if (peer == null) {
             // Another site can name a node that this site's copy of the directory lacks.
             logWarning("dropped a frame to " + destination + ", which is not a peer in the directory");
@@ -141,7 +155,7 @@ public final class Transport implements Network {
         keptNodes = nodes;
         Stream<NodeId> siteNodes =
                 entries.keySet().stream().filter(id -> id.site().equals(self.site()));
-        dialScheduler.setKeptPeers(Stream.concat(siteNodes, nodes.stream())
+        dialScheduler.setKeptPeers(Stream.concat(siteNodes, nodes.stream().filter(entries::containsKey))
                 .map(id -> findPeer(id, /* forBlobs= */ false))
                 .filter(Objects::nonNull)
                 .toList());
@@ -159,8 +173,8 @@ public final class Transport implements Network {
                 delayNanos += REVOCATION_INTERVAL_NANOS;
             }
         }
-        peers.keySet().retainAll(entries.keySet());
-        blobPeers.keySet().retainAll(entries.keySet());
+        peers.keySet().removeIf(id -> !isAccepted(id));
+        blobPeers.keySet().removeIf(id -> !isAccepted(id));
         addressCache.retainHosts(entries.values().stream()
                 .map(entry -> entry.address().getHostString())
                 .collect(toSet()));
@@ -173,12 +187,12 @@ public final class Transport implements Network {
                 keptPeers.stream().filter(Peer::isConnected).count());
     }
 
-    /** Returns null for this node itself and for one that is not in the directory. */
+    /** Returns null for this node itself and for one that the directory does not admit. */
     @Nullable
     Peer findPeer(NodeId id, boolean forBlobs) {
         Map<NodeId, Peer> table = forBlobs ? blobPeers : peers;
         Peer peer = table.get(id);
-        if (peer == null && !id.equals(self) && entries.containsKey(id)) {
+        if (peer == null && !id.equals(self) && isAccepted(id)) {
             peer = new Peer(self, id, loop, forBlobs);
             table.put(id, peer);
         }
@@ -191,8 +205,18 @@ public final class Transport implements Network {
         if (peer == null) {
             throw new CertificateException(id + " is not a peer in the directory");
         }
-        tls.checkNotRevoked(handshake, Objects.requireNonNull(entries.get(id)).minCertificateGeneration());
+        PeerEntry entry = entries.get(id);
+        tls.checkNotRevoked(handshake, entry == null ? 0 : entry.minCertificateGeneration());
         return peer;
+    }
+
+    private boolean isAccepted(NodeId id) {
+        return entries.containsKey(id) || isAppended(id);
+    }
+
+    private boolean isAppended(NodeId id) {
+        return !id.site().equals(self.site())
+                && directory.getSiteOrAbsent(id.site()).isAppendedIndex(id.index());
     }
 
     void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received, long socketNanos) {
@@ -225,11 +249,11 @@ public final class Transport implements Network {
 
     void onConnected(Peer peer, Connection connection) {
         peer.addConnection(connection);
+        PeerEntry entry = entries.get(peer.getId());
         if (connection.isDialed()) {
             getDialScheduler(peer).onDialEnded(peer);
-        } else if (connection.getChannel().remoteAddress() instanceof InetSocketAddress source) {
-            addressCache.recordSourceAddress(
-                    Objects.requireNonNull(entries.get(peer.getId())).address().getHostString(), source.getAddress());
+        } else if (entry != null && connection.getChannel().remoteAddress() instanceof InetSocketAddress source) {
+            addressCache.recordSourceAddress(entry.address().getHostString(), source.getAddress());
         }
     }
 
