@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Delays the restart of a task whose execution failed. The count moves with the task, but a new leader restarts at once. */
-final class RestartBackoff {
+public final class RestartBackoff {
     private static final long FIRST_DELAY = Timing.fromMillis(250);
     private static final int MAX_DOUBLING_COUNT = 7;
 
@@ -19,9 +19,13 @@ final class RestartBackoff {
         this.context = context;
     }
 
+    /** Returns the delay after {@code failureCount} failures in a row. */
+    public static long computeDelay(int failureCount) {
+        return FIRST_DELAY << Math.clamp(failureCount - 1L, 0, MAX_DOUBLING_COUNT);
+    }
+
     void startBackoff(ReservationOrBuilder failed) {
-        delayRestart(
-                failed, FIRST_DELAY << Math.clamp(failed.getFailures().getFailureCount() - 1L, 0, MAX_DOUBLING_COUNT));
+        delayRestart(failed, computeDelay(failed.getFailures().getFailureCount()));
     }
 
     void delayRestart(ReservationOrBuilder reservation, long delayNanos) {

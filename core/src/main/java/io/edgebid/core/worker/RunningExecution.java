@@ -171,7 +171,7 @@ final class RunningExecution {
         if (completed) {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_COMPLETED)
                     .setAssignment(assignment.toBuilder().clearCheckpoint());
-        } else if (stopReason == null) {
+        } else if (stopReason == null && !execution.isInterrupted()) {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_FAILED).setFailure(progress.failure());
         } else {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_STOPPED);

@@ -87,6 +87,11 @@ public interface TaskExecutor {
         /** Asks for a last checkpoint and ends the execution, which may take time. */
         void stop();
 
+        /** Returns whether it has ended because of another task, so that it restarts without a failure being counted. */
+        default boolean isInterrupted() {
+            return false;
+        }
+
         /** Ends the execution without waiting for a checkpoint. It may follow {@link #stop}. */
         default void kill() {
             stop();

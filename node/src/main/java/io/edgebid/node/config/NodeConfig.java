@@ -38,6 +38,30 @@ public record NodeConfig(
         return VersionedFiles.read(file, NodeConfig.class, VERSION);
     }
 
+    /** Returns this configuration with the models that {@code edited} adds, if its {@code process_executor} differs in no other way. */
+    NodeConfig withAddedModels(NodeConfig edited) {
+        if (processExecutor == null
+                || edited.processExecutor == null
+                || !processExecutor.isExtendedBy(edited.processExecutor)) {
+            return this;
+        }
+        return new NodeConfig(
+                version,
+                site,
+                node,
+                dataDirectory,
+                previousDataDirectories,
+                directoryFile,
+                apiTokenFile,
+                tls,
+                peerListenAddress,
+                apiListenAddress,
+                recordDirectory,
+                emulation,
+                negotiation,
+                edited.processExecutor);
+    }
+
     /** PEM files: the city's certificate authority, and this node's certificate and key. */
     public record Tls(String authorityFile, String certificateFile, String privateKeyFile) {}
 

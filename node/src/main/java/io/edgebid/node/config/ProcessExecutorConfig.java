@@ -64,6 +64,20 @@ public record ProcessExecutorConfig(
         return requireNonNullElse(stopTimeoutMs, DEFAULT_STOP_TIMEOUT_MS);
     }
 
+    /** Returns whether {@code other} has every model of this configuration unchanged, and differs in nothing else. */
+    public boolean isExtendedBy(ProcessExecutorConfig other) {
+        return other.models.entrySet().containsAll(models.entrySet())
+                && other.equals(new ProcessExecutorConfig(
+                        other.models,
+                        workingDirectory,
+                        privateDirectory,
+                        sharedPaths,
+                        host,
+                        firstPort,
+                        lastPort,
+                        stopTimeoutMs));
+    }
+
     /**
      * Rejects unknown placeholders. The constructor accepts them, so that a city whose stored inventory has one can
      * still be opened and corrected.
@@ -119,7 +133,7 @@ public record ProcessExecutorConfig(
             @Nullable Probe probe,
             @Nullable String secretDirectory,
             @Nullable Server server) {
-        public static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
+        private static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
 
         public Model {
             if (command.isEmpty() || command.stream().anyMatch(argument -> argument.contains("\0"))) {
@@ -141,6 +155,10 @@ public record ProcessExecutorConfig(
 
         public Map<String, String> getEnvironment() {
             return requireNonNullElse(environment, Map.of());
+        }
+
+        public double getStartupTimeoutS() {
+            return requireNonNullElse(startupTimeoutS, DEFAULT_STARTUP_TIMEOUT_S);
         }
 
         public boolean isReadyOn(Readiness event) {

@@ -36,9 +36,9 @@ public record ResolvedConfig(
         return resolveConfig(file, NodeConfig.read(file));
     }
 
-    /** Returns the same declared configuration with the directory that is now on disk. */
+    /** Returns the same declared configuration with the directory, and any added models, that are now on disk. */
     public ResolvedConfig reloadDirectory() {
-        ResolvedConfig reloaded = resolveConfig(file, declared);
+        ResolvedConfig reloaded = resolveConfig(file, declared.withAddedModels(NodeConfig.read(file)));
         // A process's lease covers its machines, so a machine that changed process could run a task twice.
         if (!reloaded.mapSecondaryMachinesToNodes().equals(mapSecondaryMachinesToNodes())) {
             throw new InvalidInputException(

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.Set;
 
 /** Tracks the directories that no task may see, also after they are renamed or replaced. */
 final class PrivatePaths implements AutoCloseable {
-    private final List<Path> configuredPaths = new ArrayList<>();
+    private final Set<Path> configuredPaths = new HashSet<>();
     /** A path stays here while it is missing, since its replacement may appear at any time. */
     private final Set<Path> realPaths = new HashSet<>();
     /** A descriptor follows its directory through renames. */

@@ -15,7 +15,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /** Sends a model's probe to one process, until it fails too often or the thread is interrupted. */
-record ProbeLoop(Probe probe, URI url, ProcessHealth health, TaskOutput output, ActiveClock clock) implements Runnable {
+record ProbeLoop(Probe probe, URI url, ProcessHealth health, ProcessOutput output, ActiveClock clock)
+        implements Runnable {
     /** Readiness is not delayed by a whole interval. */
     private static final double MAX_LOADING_INTERVAL_S = 0.25;
     /** As in Kubernetes, so that the URL of a stream can pass. */

@@ -2,44 +2,44 @@ package io.edgebid.node.executor;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.DeviceSlots;
+import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.worker.ModelStore;
+import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
-import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
-import io.edgebid.node.executor.ProcessResources.Allocation;
+import io.edgebid.node.config.ProcessExecutorConfig.Server;
 import io.edgebid.node.platform.EventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs each task as a process of the command that the operator configured for its model. Text from a request reaches
- * the process only through its standard input. docs/workloads.md has the protocol.
+ * Runs each task in the command that the operator configured for its model: as a process of its own (docs/workloads.md),
+ * or in a model server (docs/model-servers.md). Text from a request reaches a process only through its standard input.
  */
 public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessExecutor.class);
-    /** How long before the end of a lease the kernel kills the watchdog, and so all of this node's tasks. */
-    private static final long WATCHDOG_MARGIN = Timing.fromMillis(150);
-    /** A running worker kills just the affected task, at least 150 ms before that. */
-    private static final long KILL_MARGIN = Timing.fromMillis(400);
 
-    private final ProcessExecutorConfig config;
     private final TaskFileSystem fileSystem;
-    private final TaskHost host;
-    private final EventLoop loop;
-    private final List<String> models;
     private final ProcessResources resources;
     private final Watchdog watchdog = new Watchdog();
     private final HealthMonitor monitor = new HealthMonitor();
-    private final long clockOffsetNanos;
+    private final PendingReleases releases = new PendingReleases();
+    private final ProcessContext context;
+    private final ModelServers servers;
+    private final Map<String, Model> models = new LinkedHashMap<>();
+    private List<String> modelNames = List.of();
+    private List<ModelServerLimits> serverLimits = List.of();
 
     /**
      * Checks that this host can run the commands, and starts the watchdog.
@@ -58,19 +58,18 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new IOException("process_executor needs Linux");
         }
-        this.config = config;
         this.fileSystem = new TaskFileSystem(config, configDirectory, privatePaths);
-        this.host = new TaskHost(requireNonNullElse(config.host(), defaultHost));
-        this.loop = loop;
-        this.models = config.models().containsKey(ProcessExecutorConfig.ANY_MODEL)
-                ? List.of()
-                : List.copyOf(config.models().keySet());
+        TaskHost host = new TaskHost(requireNonNullElse(config.host(), defaultHost));
+        setModels(config);
         this.resources = new ProcessResources(
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
         resources.updateForeignPorts(TcpPorts.readListening());
         // Read in this order, a pause between the two readings only makes deadlines earlier.
-        this.clockOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
+        long bootOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
+        this.context = new ProcessContext(
+                watchdog, monitor, host, fileSystem, loop, bootOffsetNanos, config.getStopTimeoutMs());
+        this.servers = new ModelServers(context, models::get, resources, releases);
         HostRequirements requirements = new HostRequirements(Path.of("/"));
         try {
             watchdog.start();
@@ -85,7 +84,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         requirements.listDeviceWarnings().forEach(LOG::warn);
         monitor.start(ports -> {
             var _ = host.refreshAddress();
-            executeUnlessClosed(() -> resources.updateForeignPorts(ports));
+            context.executeUnlessClosed(() -> resources.updateForeignPorts(ports));
             for (Path path : fileSystem.pollReplacedMountPoints()) {
                 LOG.warn(
                         "restarting all tasks, since {} was replaced in a path that they share, and has the node's files",
@@ -95,28 +94,31 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         });
     }
 
+    /**
+     * Blocks. Checks {@code config}, which extends the previous one by models, and has the event loop offer those. No
+     * running process is affected.
+     */
+    public void addModels(ProcessExecutorConfig config) throws IOException {
+        config.checkPlaceholders();
+        fileSystem.addModels(config);
+        context.executeUnlessClosed(() -> setModels(config));
+    }
+
     @Override
-    public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onEnded) {
+    public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {
         String name = assignment.getSpec().getModel();
-        Model model = config.models().getOrDefault(name, config.models().get(ProcessExecutorConfig.ANY_MODEL));
+        Model model = models.getOrDefault(name, models.get(ProcessExecutorConfig.ANY_MODEL));
         if (model == null) {
             return new FailedStart("this machine has no command for the model");
         }
         try {
-            Allocation allocation = resources.allocate(assignment);
-            TaskProcess process = new TaskProcess(
-                    createLaunch(assignment, model, allocation),
-                    watchdog,
-                    monitor,
-                    expiry -> expiry + clockOffsetNanos - WATCHDOG_MARGIN,
-                    host);
-            process.start(
-                    expiryNanos,
-                    result -> executeUnlessClosed(() -> {
-                        resources.release(allocation);
-                        process.setResult(result);
-                        onEnded.accept(loop.nanoTime());
-                    }));
+            TaskLaunch launch = createLaunch(assignment, model);
+            if (model.server() != null) {
+                return servers.createTask(launch, onChanged).start(assignment, nowNanos, expiryNanos, onChanged);
+            }
+            TaskProcess process =
+                    new TaskProcess(context, launch, releases.whenFree(assignment.getMachine()), onChanged);
+            process.start(expiryNanos, () -> resources.release(launch.allocation()));
             return process;
         } catch (StartException e) {
             return e.toExecution();
@@ -124,8 +126,33 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     }
 
     @Override
+    public @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
+        Model model = models.get(assignment.getSpec().getModel());
+        if (model == null || model.server() == null) {
+            return null;
+        }
+        try {
+            ServerTask task = servers.createTask(createLaunch(assignment, model), onChanged);
+            task.update(assignment.getCheckpoint().getState(), nowNanos);
+            return task;
+        } catch (StartException e) {
+            return e.toExecution();
+        }
+    }
+
+    @Override
+    public ModelStore getModelStore() {
+        return servers;
+    }
+
+    @Override
     public List<String> listModels() {
-        return models;
+        return modelNames;
+    }
+
+    @Override
+    public List<ModelServerLimits> listModelServers() {
+        return serverLimits;
     }
 
     @Override
@@ -146,7 +173,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     @Override
     public long getKillMarginNanos() {
-        return KILL_MARGIN;
+        return LeaseDeadline.KILL_MARGIN;
     }
 
     /** Kills every task process, as the exit of this process does. */
@@ -165,27 +192,28 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         }
     }
 
-    private void executeUnlessClosed(Runnable action) {
-        if (!watchdog.isClosed()) {
-            loop.execute(action);
-        }
+    private void setModels(ProcessExecutorConfig config) {
+        models.putAll(config.models());
+        modelNames = models.containsKey(ProcessExecutorConfig.ANY_MODEL) ? List.of() : List.copyOf(models.keySet());
+        List<ModelServerLimits> limits = new ArrayList<>();
+        models.forEach((name, model) -> {
+            Server server = model.server();
+            if (server != null) {
+                limits.add(ModelServerLimits.newBuilder()
+                        .setModel(name)
+                        .setWeightsMib(server.weightsMib())
+                        .setMaxTasks(server.maxTasks())
+                        .build());
+            }
+        });
+        serverLimits = List.copyOf(limits);
     }
 
-    private TaskLaunch createLaunch(Assignment assignment, Model model, Allocation allocation) {
-        String secretDirectory = model.secretDirectory();
+    private TaskLaunch createLaunch(Assignment assignment, Model model) throws StartException {
         return new TaskLaunch(
                 assignment,
                 model,
-                new Placeholders(
-                        host.getListenAddress(),
-                        allocation.port(),
-                        allocation.slots(),
-                        assignment.getDevicesList().stream()
-                                .map(DeviceSlots::getId)
-                                .toList(),
-                        assignment.getFencingToken()),
-                new SecretReferences(secretDirectory == null ? null : fileSystem.resolvePath(secretDirectory)),
-                fileSystem,
-                config.getStopTimeoutMs());
+                resources.allocate(assignment),
+                context.host().getListenAddress());
     }
 }

@@ -1,7 +1,5 @@
 package io.edgebid.node.executor;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
 import java.util.BitSet;
@@ -10,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a task's processes are ready, and whether they have failed. Times are those of {@code clock}. */
+/** Decides whether a command's processes are ready, and whether they have failed. Times are those of {@code clock}. */
 final class ProcessHealth {
     /** Leaves time for whoever stopped the task, such as a profiler, to continue it. */
     private static final int MAX_BLOCKED_S = 10;
@@ -19,15 +17,15 @@ final class ProcessHealth {
     private final int port;
     private final ActiveClock clock;
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     private volatile @Nullable ProcessHandle init;
-    private volatile boolean hasBeenReady;
     private volatile long reportNanos;
     private volatile boolean hasListened;
     private volatile boolean blocked;
     private volatile String stopReason = "";
     private volatile String portReason = "";
     private volatile String probeReason = "";
-    private volatile String loadingReason = "if it never prints edgebid:ready, set readiness to start";
+    private volatile String loadingReason;
 
     private StoppedProcesses stopped = StoppedProcesses.NONE;
     private long stoppedSinceNanos;
@@ -37,6 +35,8 @@ final class ProcessHealth {
         this.model = model;
         this.port = port;
         this.clock = clock;
+        this.loadingReason = "if it never prints edgebid:%s, set readiness to start"
+                .formatted(model.server() == null ? "ready" : "loaded");
     }
 
     /** {@code init} is the first process of the task's PID namespace. */
@@ -46,11 +46,11 @@ final class ProcessHealth {
 
     /** Makes the process ready if its model accepts {@code event} for that. */
     void recordEvent(Readiness event) {
-        if (!hasBeenReady && model.isReadyOn(event)) {
+        if (!hasBeenReady() && model.isReadyOn(event)) {
             // It may close its port before the next check.
             detectListener();
             recordReport();
-            hasBeenReady = true;
+            readiness.complete(true);
         }
     }
 
@@ -66,11 +66,16 @@ final class ProcessHealth {
     }
 
     boolean hasBeenReady() {
-        return hasBeenReady;
+        return readiness.isDone();
+    }
+
+    /** Completes when the process first becomes ready. For a model server, that is when it has loaded. */
+    CompletableFuture<?> getReadiness() {
+        return readiness;
     }
 
     boolean isWorking() {
-        return hasBeenReady && !blocked && !failure.isDone();
+        return hasBeenReady() && !blocked && !failure.isDone();
     }
 
     /** Completes with the cause once the task must be restarted. */
@@ -89,10 +94,13 @@ final class ProcessHealth {
     void checkProcesses() {
         long nowNanos = clock.readNanos();
         checkStopped(init == null ? StoppedProcesses.NONE : StoppedProcesses.read(init), nowNanos);
-        double timeoutS = requireNonNullElse(model.startupTimeoutS(), Model.DEFAULT_STARTUP_TIMEOUT_S);
-        if (!hasBeenReady && hasPassed(timeoutS, nowNanos)) {
+        double timeoutS = model.getStartupTimeoutS();
+        if (!hasBeenReady() && hasPassed(timeoutS, nowNanos)) {
             failure.complete("the process was not ready within startup_timeout_s, " + timeoutS + ": " + loadingReason);
-        } else if (hasBeenReady && hasPassed(model.heartbeatTimeoutS(), nowNanos - reportNanos)) {
+        } else if (hasBeenReady()
+                && model.server() == null
+                && hasPassed(model.heartbeatTimeoutS(), nowNanos - reportNanos)) {
+            // In a model server, each task has its own heartbeat.
             failure.complete("the process reported nothing within heartbeat_timeout_s, " + model.heartbeatTimeoutS());
         }
     }
@@ -103,7 +111,7 @@ final class ProcessHealth {
 
     /** A server for one stream may stop listening once it has its connection, and one that still reports works without its port. */
     void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
-        if (hasBeenReady && listeningPorts.get(port)) {
+        if (hasBeenReady() && listeningPorts.get(port)) {
             detectListener();
         }
         boolean closed = hasStoppedListening(listeningPorts) && !connectedPorts.get(port);
@@ -133,7 +141,7 @@ final class ProcessHealth {
         }
     }
 
-    private static boolean hasPassed(@Nullable Double timeoutS, long durationNanos) {
+    static boolean hasPassed(@Nullable Double timeoutS, long durationNanos) {
         return timeoutS != null && durationNanos >= timeoutS * TimeUnit.SECONDS.toNanos(1);
     }
 }

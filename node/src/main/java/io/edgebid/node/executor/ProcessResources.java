@@ -22,6 +22,8 @@ final class ProcessResources {
     /** Ports are used in rotation, so that a client with an outdated endpoint rarely reaches another task. */
     private int portOffset;
 
+    private int serverCount;
+
     record Allocation(int machine, List<Integer> slots, int port) {}
 
     ProcessResources(int firstPort, int lastPort) {
@@ -32,7 +34,7 @@ final class ProcessResources {
     }
 
     int getMaxProcessCount() {
-        return Math.min(MAX_PROCESS_COUNT, portCount - foreignPorts.cardinality());
+        return Math.min(MAX_PROCESS_COUNT, portCount - foreignPorts.cardinality() - serverCount);
     }
 
     void updateForeignPorts(BitSet listeningPorts) {
@@ -45,7 +47,7 @@ final class ProcessResources {
     }
 
     Allocation allocate(Assignment assignment) throws StartException {
-        if (usedPorts.cardinality() >= MAX_PROCESS_COUNT) {
+        if (usedPorts.cardinality() - serverCount >= MAX_PROCESS_COUNT) {
             throw new StartException("a node runs at most " + MAX_PROCESS_COUNT + " processes");
         }
         int port = findFreePort();
@@ -57,6 +59,18 @@ final class ProcessResources {
     void release(Allocation allocation) {
         usedPorts.clear(allocation.port());
         slotAllocator.release(allocation.machine(), allocation.slots());
+    }
+
+    int allocateServerPort() throws StartException {
+        int port = findFreePort();
+        usedPorts.set(port);
+        serverCount++;
+        return port;
+    }
+
+    void releaseServerPort(int port) {
+        usedPorts.clear(port);
+        serverCount--;
     }
 
     private int findFreePort() throws StartException {

@@ -1,28 +1,37 @@
 package io.edgebid.node.executor;
 
 import io.edgebid.api.json.Json;
+import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces each {@code {secret:NAME}} in one task's parameters with a file of its model's {@code secret_directory}. */
+/** Replaces each {@code {secret:NAME}} in the parameters of one process's tasks with a file of its model's {@code secret_directory}. */
 final class SecretReferences {
     /** A name cannot leave the directory. Doubled braces are an escape. */
     private static final Pattern REFERENCE = Pattern.compile("\\{(\\{secret:\\w[\\w.-]*})}|\\{secret:(\\w[\\w.-]*)}");
 
     private static final int MIN_PREFIX_LENGTH = 64;
+    /** Shorter parameters would match unrelated text. */
+    private static final int MIN_PARAMETERS_LENGTH = 8;
+    /** Those of a full model server, and of as many tasks that have ended. */
+    private static final int MAX_PARAMETERS_COUNT = 2 * ProcessExecutorConfig.MAX_EXECUTION_COUNT;
 
     private final @Nullable Path directory;
     /** Longest first, since one text may contain another. */
     private final Map<String, String> referencesByText = new ConcurrentSkipListMap<>(
             Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
+    /** Oldest first. */
+    private final SequencedSet<String> recentParameters = new LinkedHashSet<>();
 
     SecretReferences(@Nullable Path directory) {
         this.directory = directory;
@@ -30,6 +39,7 @@ final class SecretReferences {
 
     /** Blocks. The files are read at each start, so a secret can be added or rotated while the node runs. */
     String resolveReferences(String parameters) throws IOException {
+        recordParameters(parameters.strip());
         StringBuilder resolved = new StringBuilder();
         Matcher match = REFERENCE.matcher(parameters);
         while (match.find()) {
@@ -52,6 +62,22 @@ final class SecretReferences {
             }
         }
         return redacted;
+    }
+
+    /** Replaces each whole copy of a task's parameters, the longest first. */
+    synchronized String redactParameters(String line) {
+        return recentParameters.stream()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .reduce(line, (redacted, parameters) -> redacted.replace(parameters, "{parameters}"));
+    }
+
+    private synchronized void recordParameters(String parameters) {
+        if (parameters.length() >= MIN_PARAMETERS_LENGTH) {
+            recentParameters.addLast(parameters);
+        }
+        if (recentParameters.size() > MAX_PARAMETERS_COUNT) {
+            recentParameters.removeFirst();
+        }
     }
 
     private String readSecret(String reference, String name) throws IOException {

@@ -45,6 +45,7 @@ final class TaskFileSystem implements AutoCloseable {
     private static final Set<Path> IGNORED_PATHS = Set.of(ROOT, Path.of("/etc"));
 
     private final Path configDirectory;
+    private final List<Path> nodePaths;
     private final PrivatePaths privatePaths = new PrivatePaths();
     private final @Nullable OwnerMapper ownerMapper = TaskUser.isSeparate() ? new OwnerMapper() : null;
     private final List<Path> writablePaths = new ArrayList<>();
@@ -54,9 +55,29 @@ final class TaskFileSystem implements AutoCloseable {
     /** {@code nodePaths} are the node's own secrets and data. */
     TaskFileSystem(ProcessExecutorConfig config, Path configDirectory, List<Path> nodePaths) throws IOException {
         this.configDirectory = configDirectory.toAbsolutePath();
+        this.nodePaths = nodePaths;
         String base = config.workingDirectory() != null ? config.workingDirectory() : config.privateDirectory();
         this.baseDirectory = base == null ? null : resolvePath(base);
         nodePaths.forEach(privatePaths::addPath);
+        try {
+            addPaths(config);
+        } catch (IOException | RuntimeException e) {
+            privatePaths.close();
+            throw e;
+        }
+    }
+
+    /** Hides the secrets of {@code config}'s new models from later processes. Changes nothing if it is invalid. */
+    void addModels(ProcessExecutorConfig config) throws IOException {
+        new TaskFileSystem(config, configDirectory, nodePaths).close();
+        for (Model model : config.models().values()) {
+            if (model.secretDirectory() != null) {
+                privatePaths.addPath(resolvePath(model.secretDirectory()));
+            }
+        }
+    }
+
+    private void addPaths(ProcessExecutorConfig config) throws IOException {
         Set<Path> nodeDirectories = privatePaths.listDirectories();
         for (Model model : config.models().values()) {
             if (model.secretDirectory() != null) {

@@ -2,35 +2,41 @@ package io.edgebid.node.executor;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.api.json.Json;
+import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
-import java.io.IOException;
-import java.util.HashMap;
+import io.edgebid.node.executor.ProcessResources.Allocation;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What one execution of a model's command is started with. */
-record TaskLaunch(
-        Assignment assignment,
-        Model model,
-        Placeholders values,
-        SecretReferences secrets,
-        TaskFileSystem fileSystem,
-        int stopTimeoutMs) {
+/** What one execution or preparation is started with. */
+record TaskLaunch(Assignment assignment, Model model, Allocation allocation, String listenAddress) {
+    /** {@code fencingToken} is null in a preparation. */
     record TaskInput(
             String task,
             String origin,
             String model,
             String parameters,
-            long fencingToken,
+            @Nullable Long fencingToken,
             List<Integer> slots,
             @Nullable List<String> devices,
             String host,
             int port,
             String checkpoint) {}
+
+    TaskLaunch withAssignment(Assignment newAssignment) {
+        return new TaskLaunch(newAssignment, model, allocation, listenAddress);
+    }
+
+    ByteString getState() {
+        return assignment.getCheckpoint().getState();
+    }
+
+    List<String> listDevices() {
+        return assignment.getDevicesList().stream().map(DeviceSlots::getId).toList();
+    }
 
     /** Identifies the execution in the log. */
     String formatName() {
@@ -38,34 +44,31 @@ record TaskLaunch(
                 .formatted(assignment.getSpec().getId(), assignment.getOrigin(), assignment.getFencingToken());
     }
 
-    /** Blocks. {@code creatorPid} is the process that created the node's namespace. */
-    Process startProcess(long creatorPid) throws IOException, InterruptedException {
-        List<String> command = model.command().stream().map(values::expandText).toList();
-        Map<String, String> environment = new HashMap<>(model.getEnvironment());
-        environment.replaceAll((_, value) -> values.expandText(value));
-        if (!values.devices().isEmpty()) {
-            environment.putIfAbsent("EDGEBID_DEVICES", String.join(",", values.devices()));
-        }
-        return fileSystem.startProcess(creatorPid, command, environment);
+    Placeholders createPlaceholders() {
+        return new Placeholders(
+                listenAddress, allocation.port(), allocation.slots(), listDevices(), assignment.getFencingToken());
     }
 
-    String createEndpoint(String hostName) {
-        return values.withHost(hostName).expandText(requireNonNullElse(model.endpoint(), "{host}:{port}"));
+    TaskReports createReports(TaskHost host, TaskReports.Listener listener) {
+        String template = requireNonNullElse(model.endpoint(), "{host}:{port}");
+        return new TaskReports(
+                allocation.slots(),
+                createPlaceholders().withHost(host.getName()).expandText(template),
+                listener);
     }
 
-    /** Returns the process's standard input. Blocks if that needs a secret. */
-    String createInput() throws IOException {
-        TaskInput input = new TaskInput(
+    /** {@code parameters} has its secrets filled in. */
+    TaskInput createInput(String parameters, boolean withFencingToken) {
+        return new TaskInput(
                 assignment.getSpec().getId(),
                 assignment.getOrigin(),
                 assignment.getSpec().getModel(),
-                secrets.resolveReferences(assignment.getSpec().getParameters()),
-                assignment.getFencingToken(),
-                values.slots(),
-                values.devices().isEmpty() ? null : values.devices(),
-                values.host(),
-                values.port(),
-                assignment.getCheckpoint().getState().toStringUtf8());
-        return Json.toText(input) + "\n";
+                parameters,
+                withFencingToken ? assignment.getFencingToken() : null,
+                allocation.slots(),
+                assignment.getDevicesCount() == 0 ? null : listDevices(),
+                listenAddress,
+                allocation.port(),
+                getState().toStringUtf8());
     }
 }

@@ -18,7 +18,7 @@ final class Watchdog implements AutoCloseable {
     /** The timer is always set, so a paused watchdog process dies instead of blocking {@link #armTimer} indefinitely. */
     private static final long IDLE_TIMEOUT = Timing.WORKER_LEASE;
 
-    private final Map<TaskProcess, Long> deadlines = new ConcurrentHashMap<>();
+    private final Map<LeaseDeadline, Long> deadlines = new ConcurrentHashMap<>();
     private final Thread renewer = Thread.ofPlatform().daemon().name("watchdog").unstarted(this::renewTimer);
     private @Nullable Process process;
     private volatile boolean closed;
@@ -29,14 +29,13 @@ final class Watchdog implements AutoCloseable {
     }
 
     /** Does not block. {@code deadlineNanos} is on the clock of {@link KillTimer#readBootNanos}. */
-    void setDeadline(TaskProcess task, long deadlineNanos) {
+    void setDeadline(LeaseDeadline task, long deadlineNanos) {
         if (!Long.valueOf(deadlineNanos).equals(deadlines.put(task, deadlineNanos))) {
             LockSupport.unpark(renewer);
         }
     }
 
-    /** The task's process must be dead or have been sent SIGKILL. */
-    void removeDeadline(TaskProcess task) {
+    void removeDeadline(LeaseDeadline task) {
         deadlines.remove(task);
         LockSupport.unpark(renewer);
     }

@@ -2,7 +2,9 @@ package io.edgebid.node.server;
 
 import io.edgebid.api.Failures;
 import io.edgebid.node.config.ConfigFiles;
+import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.executor.ProcessExecutor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +23,7 @@ final class ConfigReloader {
     private final ConfigFiles files;
     private final String runningUnitDigest;
     private final DataDirectory dataDirectory;
+    private final @Nullable ProcessExecutor executor;
     private final Consumer<LoadedConfig> onLoaded;
     private ResolvedConfig config;
     private volatile @Nullable String error;
@@ -29,7 +32,9 @@ final class ConfigReloader {
             ResolvedConfig config,
             String runningUnitDigest,
             DataDirectory dataDirectory,
+            @Nullable ProcessExecutor executor,
             Consumer<LoadedConfig> onLoaded) {
+        this.executor = executor;
         this.runningUnitDigest = runningUnitDigest;
         this.dataDirectory = dataDirectory;
         this.config = config;
@@ -72,6 +77,12 @@ final class ConfigReloader {
             LoadedConfig loaded = LoadedConfig.load(config.reloadDirectory(), runningUnitDigest);
             if (files.readAttributes().equals(expectedAttributes)) {
                 dataDirectory.claimOwnership(loaded.toDataOwner());
+                ProcessExecutorConfig processes = loaded.config().declared().processExecutor();
+                if (executor != null
+                        && processes != null
+                        && !processes.equals(config.declared().processExecutor())) {
+                    executor.addModels(processes);
+                }
                 config = loaded.config();
                 error = null;
                 onLoaded.accept(loaded);

@@ -97,8 +97,6 @@ public final class NodeServer {
         location.checkUnchanged(loaded.toDataOwner());
         dataDirectory = new DataDirectory(config.resolvePath(config.declared().dataDirectory()), loaded.toDataOwner());
         location.recordLocation();
-        reloader = new ConfigReloader(
-                config, unitDigest, dataDirectory, reloaded -> loop.execute(() -> applyConfig(reloaded)));
         // The default seed comes from the clock, which two lifetimes of a machine without a hardware clock can share.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
         Platform platform = new Platform(
@@ -112,7 +110,14 @@ public final class NodeServer {
         DiskWarmUp.exerciseLog(platform.disk());
         transport.restoreAddresses(platform.disk());
         UnixClock clock = UnixClock.calibrate(loop::nanoTime);
-        node = new Node(config.settings(), platform, createExecutor(), createObserver(clock));
+        TaskExecutor executor = createExecutor();
+        reloader = new ConfigReloader(
+                config,
+                unitDigest,
+                dataDirectory,
+                executor instanceof ProcessExecutor processes ? processes : null,
+                reloaded -> loop.execute(() -> applyConfig(reloaded)));
+        node = new Node(config.settings(), platform, executor, createObserver(clock));
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
         bridge = new ServiceBridge(service, loop, apiLoop);
         ApiServer.Tls apiTls = new ApiServer.Tls(

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -297,7 +298,7 @@ class ProcessExecutorTest {
     }
 
     private final class Task {
-        final CompletableFuture<Long> end = new CompletableFuture<>();
+        final Semaphore changes = new Semaphore(0);
         final Execution execution;
 
         Task(int slotCount, long leaseNanos) {
@@ -316,8 +317,8 @@ class ProcessExecutorTest {
                     .setFencingToken(10_001)
                     .setCheckpoint(Checkpoint.newBuilder().setState(ByteString.copyFromUtf8(state)))
                     .build();
-            execution = callOnLoop(
-                    () -> executor.start(assignment, loop.nanoTime(), loop.nanoTime() + leaseNanos, end::complete));
+            execution = callOnLoop(() ->
+                    executor.start(assignment, loop.nanoTime(), loop.nanoTime() + leaseNanos, _ -> changes.release()));
         }
 
         Progress getProgress() {
@@ -333,7 +334,9 @@ class ProcessExecutorTest {
         }
 
         Progress waitUntilEnded() throws Exception {
-            end.get();
+            do {
+                changes.acquire();
+            } while (!getProgress().hasEnded());
             return getProgress();
         }
     }

@@ -9,12 +9,15 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
 import io.edgebid.core.worker.BlobStore;
 import io.edgebid.core.worker.ExecutionListener;
+import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.transport.NettyEventLoop;
@@ -23,9 +26,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
@@ -36,6 +42,7 @@ final class ProcessWorker implements AutoCloseable {
 
     private final NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
     private final List<WorkerReport> reports = new CopyOnWriteArrayList<>();
+    private final List<ModelStore.State> modelStates = new CopyOnWriteArrayList<>();
     private final AtomicLong nextId = new AtomicLong(1);
     private final ProcessExecutor executor;
     private final Worker worker;
@@ -43,13 +50,14 @@ final class ProcessWorker implements AutoCloseable {
     /** {@code config} has the keys of {@code process_executor}. The node's own files are in {@code directory/node}. */
     ProcessWorker(Path directory, Map<String, ?> config) throws IOException {
         Path nodeDirectory = Files.createDirectories(directory.resolve("node"));
-        executor = new ProcessExecutor(
-                Json.parse(Json.toText(config).getBytes(UTF_8), ProcessExecutorConfig.class, "config"),
-                directory,
-                List.of(nodeDirectory),
-                HOST,
-                loop);
-        worker = new Worker(1, executor, new UnusedBlobStore(), new ExecutionListener() {}, reports::add);
+        executor = new ProcessExecutor(parseConfig(config), directory, List.of(nodeDirectory), HOST, loop);
+        ExecutionListener listener = new ExecutionListener() {
+            @Override
+            public void onModelChanged(ModelStore.Entry entry, long nowNanos) {
+                modelStates.add(entry.state());
+            }
+        };
+        worker = new Worker(1, executor, new UnusedBlobStore(), listener, reports::add);
         loop.execute(this::stepWorker);
     }
 
@@ -61,34 +69,82 @@ final class ProcessWorker implements AutoCloseable {
         return startTask(model, "", 3_600_000);
     }
 
+    static Assignment.Builder createAssignment(String model, String parameters, long durationMs) {
+        return Assignment.newBuilder()
+                .setSpec(TaskSpec.newBuilder()
+                        .setModel(model)
+                        .setParameters(parameters)
+                        .setDurationMs(durationMs));
+    }
+
     Task startTask(String model, String parameters, long durationMs) {
-        Task task = new Task(nextId.getAndIncrement());
-        sendCommand(WorkerCommand.newBuilder()
-                .addStarts(Assignment.newBuilder()
-                        .setExecutionId(task.id)
-                        .setSpec(TaskSpec.newBuilder()
-                                .setId("task-" + task.id)
-                                .setModel(model)
-                                .setParameters(parameters)
-                                .setDurationMs(durationMs))));
-        return task;
+        return startTask(createAssignment(model, parameters, durationMs));
+    }
+
+    Task startTask(Assignment.Builder assignment) {
+        return startTask(assignment, WorkerCommand.newBuilder());
+    }
+
+    /** Starts a task under a site lease that is never renewed. */
+    Task startTask(Assignment.Builder assignment, long leaseNanos) {
+        LeaseId lease = LeaseId.newBuilder().setGenerationId(nextId.get()).build();
+        return startTask(
+                assignment.setLease(lease),
+                WorkerCommand.newBuilder()
+                        .addSiteLeases(
+                                SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(leaseNanos)));
+    }
+
+    void addModels(Map<String, ?> config) throws IOException {
+        executor.addModels(parseConfig(config));
+    }
+
+    /** Calls {@code function} on the event loop, with the time. */
+    <T> T callExecutor(BiFunction<ProcessExecutor, Long, T> function) {
+        return CompletableFuture.supplyAsync(() -> function.apply(executor, loop.nanoTime()), loop::execute)
+                .join();
+    }
+
+    void runOnLoop(ObjLongConsumer<ProcessExecutor> action) {
+        CompletableFuture.runAsync(() -> action.accept(executor, loop.nanoTime()), loop::execute)
+                .join();
+    }
+
+    /** Returns every state that any model has had, in order. */
+    List<ModelStore.State> listModelStates() {
+        return List.copyOf(modelStates);
     }
 
     WorkerReport waitForReport(Predicate<WorkerReport> condition) throws InterruptedException {
+        waitUntil(() -> !reports.isEmpty() && condition.test(reports.getLast()));
+        return reports.getLast();
+    }
+
+    void waitUntil(BooleanSupplier condition) throws InterruptedException {
         long startNanos = System.nanoTime();
-        while (reports.isEmpty() || !condition.test(reports.getLast())) {
+        while (!condition.getAsBoolean()) {
             if (System.nanoTime() - startNanos > WAIT_TIMEOUT) {
                 throw new AssertionError("the condition was not met; the last report is " + reports.getLast());
             }
             Thread.sleep(10);
         }
-        return reports.getLast();
     }
 
     @Override
     public void close() {
         executor.close();
         loop.close();
+    }
+
+    private static ProcessExecutorConfig parseConfig(Map<String, ?> config) {
+        return Json.parse(Json.toText(config).getBytes(UTF_8), ProcessExecutorConfig.class, "config");
+    }
+
+    private Task startTask(Assignment.Builder assignment, WorkerCommand.Builder command) {
+        Task task = new Task(nextId.getAndIncrement());
+        assignment.setExecutionId(task.id).getSpecBuilder().setId("task-" + task.id);
+        sendCommand(command.addStarts(assignment));
+        return task;
     }
 
     private void stepWorker() {

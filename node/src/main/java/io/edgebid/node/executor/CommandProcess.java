@@ -1,0 +1,191 @@
+package io.edgebid.node.executor;
+
+import static io.edgebid.node.executor.ProcessContext.startThread;
+
+import io.edgebid.node.config.Placeholders;
+import io.edgebid.node.config.ProcessExecutorConfig.Model;
+import io.edgebid.node.config.ProcessExecutorConfig.Probe;
+import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One run of a model's command, for one task or as a server, in a PID namespace inside the watchdog's. A thread of its own
+ * does everything that blocks.
+ */
+final class CommandProcess {
+    private static final long POLL_INTERVAL_MS = 5;
+
+    private final ProcessContext context;
+    private final Model model;
+    private final Placeholders values;
+    private final ProcessOutput output;
+    private final ActiveClock clock = new ActiveClock();
+    private final ProcessHealth health;
+    private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> killRequest = new CompletableFuture<>();
+    private volatile boolean stopTimedOut;
+
+    /** No method is called on the event loop. */
+    interface Listener extends ProcessOutput.ReportHandler {
+        /** May block. The command starts only if this returns. */
+        default void beforeStart() throws IOException {}
+
+        /** Has a thread of its own, since a command need not read. {@code creatorPid} identifies the watchdog's namespace. */
+        void writeInput(OutputStream input, long creatorPid) throws IOException, InterruptedException;
+
+        /** The command has exited or must stop. */
+        default void onStopping() {}
+
+        /** Every process is dead or has been sent SIGKILL. It may be called twice. */
+        void onKilled();
+    }
+
+    CommandProcess(ProcessContext context, Model model, Placeholders values, ProcessOutput output) {
+        this.context = context;
+        this.model = model;
+        this.values = values;
+        this.output = output;
+        this.health = new ProcessHealth(model, values.port(), clock);
+    }
+
+    /** {@code onEnded} gets the cause on the event loop, once the process and its descendants are gone. */
+    void start(Listener listener, Consumer<String> onEnded) {
+        startThread(() -> {
+            String cause = runUntilEnd(listener);
+            output.logEnd(cause);
+            context.executeUnlessClosed(() -> onEnded.accept(cause));
+        });
+    }
+
+    /** Must be called at each step of the worker, or the timeouts stand still. */
+    void advanceClock() {
+        var _ = clock.readNanos();
+    }
+
+    ProcessHealth getHealth() {
+        return health;
+    }
+
+    CompletableFuture<?> getStopRequest() {
+        return stopRequest;
+    }
+
+    boolean hasStopTimedOut() {
+        return stopTimedOut;
+    }
+
+    void stop() {
+        stopRequest.complete(true);
+    }
+
+    void kill() {
+        killRequest.complete(true);
+        stop();
+    }
+
+    private String runUntilEnd(Listener listener) {
+        try {
+            int status = runCommand(listener);
+            String lastLine = stopRequest.isDone() ? "" : output.getLastLine();
+            return health.getFailure().getNow(context.monitor().describeExit(status))
+                    + (lastLine.isEmpty() ? "" : "; its last line: " + lastLine);
+        } catch (IOException e) {
+            listener.onKilled();
+            return "the command could not start: " + e.getMessage();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("nothing interrupts this thread", e);
+        }
+    }
+
+    private int runCommand(Listener listener) throws IOException, InterruptedException {
+        listener.beforeStart();
+        long creatorPid = context.watchdog().armTimer();
+        Process wrapper = startProcess(creatorPid);
+        Thread writer = startThread(() -> writeInput(wrapper, listener, creatorPid));
+        Thread errorReader = startThread(() -> output.readLines(wrapper.getErrorStream(), null));
+        Thread reportReader = startThread(() -> output.readLines(wrapper.getInputStream(), report -> {
+            health.recordReport();
+            listener.handleReport(report);
+        }));
+
+        Optional<ProcessHandle> parent = Optional.empty();
+        Optional<ProcessHandle> init = Optional.empty();
+        while (init.isEmpty() && !wrapper.waitFor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+            parent = parent.or(() -> ChildProcesses.findChild(wrapper.toHandle()));
+            init = parent.flatMap(ChildProcesses::findChild);
+        }
+        if (init.isPresent()) {
+            CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
+            monitorCommand(exit, init.get());
+            listener.onStopping();
+            stopCommand(exit, List.of(wrapper.toHandle(), parent.orElseThrow(), init.get()), listener);
+        }
+        listener.onKilled();
+        writer.interrupt();
+        reportReader.join();
+        errorReader.join();
+        return wrapper.waitFor();
+    }
+
+    /** Blocks. {@code creatorPid} is the process that created the node's namespace. */
+    private Process startProcess(long creatorPid) throws IOException, InterruptedException {
+        List<String> command = model.command().stream().map(values::expandText).toList();
+        Map<String, String> environment = new HashMap<>(model.getEnvironment());
+        environment.replaceAll((_, value) -> values.expandText(value));
+        if (!values.devices().isEmpty()) {
+            environment.putIfAbsent("EDGEBID_DEVICES", String.join(",", values.devices()));
+        }
+        return context.fileSystem().startProcess(creatorPid, command, environment);
+    }
+
+    /** Returns once the command has exited or must stop. */
+    private void monitorCommand(CompletableFuture<ProcessHandle> exit, ProcessHandle init) {
+        health.setInit(init);
+        health.recordEvent(Readiness.START);
+        context.monitor().addProcess(health);
+        Probe probe = model.probe();
+        Placeholders probeValues = values.withHost(TaskHost.toProbeAddress(values.host()));
+        Thread prober = probe == null
+                ? null
+                : startThread(
+                        new ProbeLoop(probe, URI.create(probeValues.expandText(probe.url())), health, output, clock));
+        CompletableFuture.anyOf(exit, stopRequest, health.getFailure()).join();
+        context.monitor().removeProcess(health);
+        if (prober != null) {
+            prober.interrupt();
+        }
+    }
+
+    /** {@code wrappers} begins with the outermost. */
+    private void stopCommand(CompletableFuture<ProcessHandle> exit, List<ProcessHandle> wrappers, Listener listener)
+            throws InterruptedException {
+        ProcessHandle init = wrappers.getLast();
+        if (!exit.isDone() && !killRequest.isDone()) {
+            stopTimedOut = !new GracefulStop(init, CompletableFuture.anyOf(exit, killRequest), clock)
+                    .stopWithin(context.stopTimeoutMs());
+        }
+        wrappers.forEach(ProcessHandle::destroyForcibly);
+        listener.onKilled();
+        // The first process of a PID namespace outlives all others.
+        while (init.isAlive()) {
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+    }
+
+    private static void writeInput(Process wrapper, Listener listener, long creatorPid) {
+        try (OutputStream input = wrapper.getOutputStream()) {
+            listener.writeInput(input, creatorPid);
+        } catch (IOException | InterruptedException _) {
+            // The command has ended, or closed its input.
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.edgebid.node.executor;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a process's output: passes on its reports, and logs a bounded part of the rest. */
+final class ProcessOutput {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcessOutput.class);
+    private static final ByteString REPORT_PREFIX = ByteString.copyFromUtf8("edgebid:");
+    private static final int MAX_LINE_BYTES = 8192;
+    private static final int MAX_LOGGED_LINE_LENGTH = 1000;
+    private static final int MAX_LOGGED_LINE_COUNT = 100;
+    private static final int MAX_FINAL_LINE_COUNT = 20;
+    private static final int LOG_INTERVAL_SECONDS = 10;
+
+    private final SecretReferences secrets;
+    private final Consumer<String> log;
+    /** The latest lines, if they were omitted. They often say why a process exits. */
+    private final Deque<String> omittedLines = new ArrayDeque<>();
+
+    private volatile String lastErrorLine = "";
+    private volatile String lastOutputLine = "";
+    private long intervalStartNanos = System.nanoTime();
+    private long intervalLineCount;
+
+    /** Called on the thread that reads. */
+    interface ReportHandler {
+        void handleReport(Report report);
+    }
+
+    /**
+     * The line {@code edgebid:NAME VALUE}.
+     *
+     * @param torn the output ended without a line terminator. Only a checkpoint is passed on like this, to be dropped
+     */
+    record Report(String name, ByteString value, boolean torn) {
+        /** Splits {@code text} at its first space. */
+        static Report parse(ByteString text, boolean torn) {
+            int end = 0;
+            while (end < Math.min(text.size(), MAX_LINE_BYTES) && text.byteAt(end) != ' ') {
+                end++;
+            }
+            return new Report(
+                    text.substring(0, end).toStringUtf8().strip(),
+                    text.substring(Math.min(end + 1, text.size())),
+                    torn);
+        }
+
+        String getText() {
+            return decodeLine(value).strip();
+        }
+    }
+
+    ProcessOutput(SecretReferences secrets, Consumer<String> log) {
+        this.secrets = secrets;
+        this.log = log;
+    }
+
+    /** Writes to the node's log. {@code name} identifies the process or task. */
+    static void writeLog(String name, String line) {
+        LOG.info("{}", (name + ": " + line).replaceAll("[\\p{Cc}&&[^\\t]]", "?"));
+    }
+
+    /** Returns the last line of standard error, or else of the output that is no report, for {@code last_failure}. */
+    String getLastLine() {
+        return toPublicText(lastErrorLine.isEmpty() ? lastOutputLine : lastErrorLine);
+    }
+
+    /** Clients see a failure, and the API never returns a task's parameters. */
+    String toPublicText(String line) {
+        return truncateLine(secrets.redactParameters(secrets.redactSecrets(line)))
+                .replaceAll("\\p{Cc}", " ")
+                .strip();
+    }
+
+    /** Blocks until the end of {@code stream}, which is standard error if {@code handler} is null. */
+    void readLines(InputStream stream, @Nullable ReportHandler handler) {
+        // A checkpoint that is cut off here is still over its limit.
+        int maxLineBytes = MAX_LINE_BYTES + (handler == null ? 0 : Checkpoints.MAX_STATE_BYTES);
+        ByteString.Output line = ByteString.newOutput();
+        byte[] buffer = new byte[MAX_LINE_BYTES];
+        try (stream) {
+            for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
+                for (int start = 0, end = 0; start < length; start = ++end) {
+                    while (end < length && buffer[end] != '\n') {
+                        end++;
+                    }
+                    line.write(buffer, start, Math.min(end - start, maxLineBytes - line.size()));
+                    if (end < length) {
+                        handleLine(line.toByteString(), handler, /* torn= */ false);
+                        line = ByteString.newOutput();
+                    }
+                }
+            }
+        } catch (IOException e) {
+            logLine("cannot read the output: " + e.getMessage());
+        }
+        if (line.size() > 0) {
+            handleLine(line.toByteString(), handler, /* torn= */ true);
+        }
+    }
+
+    synchronized void logLine(String line) {
+        if (System.nanoTime() - intervalStartNanos > TimeUnit.SECONDS.toNanos(LOG_INTERVAL_SECONDS)) {
+            intervalStartNanos = System.nanoTime();
+            intervalLineCount = 0;
+        }
+        intervalLineCount++;
+        if (intervalLineCount <= MAX_LOGGED_LINE_COUNT) {
+            omittedLines.clear();
+            log.accept(truncateLine(secrets.redactSecrets(line)));
+            return;
+        }
+        if (intervalLineCount == MAX_LOGGED_LINE_COUNT + 1) {
+            log.accept(
+                    "output omitted: more than " + MAX_LOGGED_LINE_COUNT + " lines in " + LOG_INTERVAL_SECONDS + " s");
+        }
+        if (omittedLines.size() == MAX_FINAL_LINE_COUNT) {
+            omittedLines.removeFirst();
+        }
+        omittedLines.addLast(line);
+    }
+
+    /** Logs the last lines of a process that has ended, if the limit omitted them, and then {@code cause}. */
+    synchronized void logEnd(String cause) {
+        omittedLines.forEach(line -> log.accept(truncateLine(secrets.redactSecrets(line))));
+        omittedLines.clear();
+        log.accept(cause);
+    }
+
+    private void handleLine(ByteString bytes, @Nullable ReportHandler handler, boolean torn) {
+        if (handler != null && bytes.startsWith(REPORT_PREFIX)) {
+            Report report = Report.parse(bytes.substring(REPORT_PREFIX.size()), torn);
+            if (!torn || report.name().equals("checkpoint")) {
+                handler.handleReport(report);
+                return;
+            }
+        }
+        String line = decodeLine(bytes);
+        if (handler != null) {
+            lastOutputLine = line.isBlank() ? lastOutputLine : line;
+        } else {
+            lastErrorLine = line.isBlank() ? lastErrorLine : line;
+        }
+        logLine(line);
+    }
+
+    private static String decodeLine(ByteString bytes) {
+        return bytes.substring(0, Math.min(bytes.size(), MAX_LINE_BYTES)).toStringUtf8();
+    }
+
+    private static String truncateLine(String line) {
+        return line.substring(0, Math.min(line.length(), MAX_LOGGED_LINE_LENGTH));
+    }
+}

@@ -1,0 +1,119 @@
+package io.edgebid.node.executor;
+
+import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.worker.TaskExecutor.Progress;
+import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.executor.ProcessOutput.Report;
+import java.util.List;
+
+/** What one execution has reported, as a process of its own or in a model server. */
+final class TaskReports {
+    private final List<Integer> slots;
+    private final Listener listener;
+    private volatile ByteString state = ByteString.EMPTY;
+    private volatile String checkpointError = "";
+    private volatile String endpoint;
+    private volatile boolean completed;
+    private boolean hasReportedReady;
+
+    /** Called on the thread that reads. */
+    interface Listener {
+        void logLine(String line);
+
+        default String toPublicEndpoint(String endpoint) {
+            return endpoint;
+        }
+
+        default void onReady() {}
+
+        default void onCompleted() {}
+    }
+
+    TaskReports(List<Integer> slots, String endpoint, Listener listener) {
+        this.slots = slots;
+        this.endpoint = endpoint;
+        this.listener = listener;
+    }
+
+    void handleReport(Report report) {
+        switch (report.name()) {
+            case "ready" -> handleReady(report.getText());
+            case "checkpoint" -> handleCheckpoint(report.value(), report.torn());
+            case "heartbeat" -> {}
+            case "completed" -> {
+                completed = true;
+                listener.onCompleted();
+            }
+            default -> listener.logLine("report ignored: its name is unknown: " + report.name());
+        }
+    }
+
+    /** {@code notReadyReason} counts only if the execution {@code hasBeenReady}. */
+    Progress describeProgress(boolean hasBeenReady, String notReadyReason) {
+        return new Progress(
+                hasBeenReady && notReadyReason.isEmpty()
+                        ? ExecutionPhase.EXECUTION_PHASE_READY
+                        : ExecutionPhase.EXECUTION_PHASE_STARTED,
+                slots,
+                state,
+                endpoint,
+                hasBeenReady ? notReadyReason : "",
+                checkpointError,
+                "");
+    }
+
+    /** Notes that the execution could not report its last state. {@code initialState} is the one that it started from. */
+    void recordStopTimeout(ByteString initialState, int stopTimeoutMs) {
+        if (checkpointError.isEmpty() && !completed && !(state.isEmpty() && initialState.isEmpty())) {
+            checkpointError =
+                    "the process was killed at stop_timeout_ms, %d, so any work after its last checkpoint is lost"
+                            .formatted(stopTimeoutMs);
+        }
+    }
+
+    Progress describeEnd(String failure) {
+        return new Progress(
+                completed ? ExecutionPhase.EXECUTION_PHASE_COMPLETED : ExecutionPhase.EXECUTION_PHASE_STOPPED,
+                slots,
+                state,
+                "",
+                "",
+                checkpointError,
+                failure);
+    }
+
+    private void handleReady(String reportedEndpoint) {
+        if (!reportedEndpoint.isEmpty() && !reportedEndpoint.matches(ProcessExecutorConfig.ENDPOINT_PATTERN)) {
+            listener.logLine("report ignored: an endpoint must have at most 256 ASCII characters and no space");
+        } else if (!hasReportedReady) {
+            if (!reportedEndpoint.isEmpty()) {
+                endpoint = listener.toPublicEndpoint(reportedEndpoint);
+            }
+            listener.onReady();
+            hasReportedReady = true;
+        }
+    }
+
+    private void handleCheckpoint(ByteString checkpoint, boolean torn) {
+        if (torn) {
+            dropCheckpoint("its line has no line terminator");
+        } else if (checkpoint.size() > Checkpoints.MAX_STATE_BYTES) {
+            checkpointError = Checkpoints.TOO_LARGE_ERROR;
+            listener.logLine(checkpointError);
+        } else if (checkpoint.isEmpty()) {
+            dropCheckpoint("it must have 1 to " + Checkpoints.MAX_STATE_BYTES + " bytes");
+        } else if (!checkpoint.isValidUtf8()) {
+            dropCheckpoint("it is not valid UTF-8");
+        } else {
+            state = checkpoint;
+            checkpointError = "";
+        }
+    }
+
+    private void dropCheckpoint(String cause) {
+        checkpointError = "the latest checkpoint was dropped: " + cause;
+        listener.logLine(checkpointError);
+    }
+}
