@@ -61,9 +61,10 @@ public final class RecordAssembler {
             copyLog(file.source(), entry.getKey(), offsetsUs.getOrDefault(file.node(), 0L));
         }
         RunMetadata metadata = new RunMetadata(
-                nodes.size(),
-                HostClock.computeClockErrorUs(hosts),
-                run.summary().endUs());
+                        nodes.size(),
+                        HostClock.computeClockErrorUs(hosts),
+                        run.summary().endUs())
+                .withSettlingTime(history);
         return new RunDirectory(output.path()).completeRecord(run.city(), metadata, history);
     }
 

@@ -17,11 +17,13 @@ public final class Checker {
     public static List<Violation> findViolations(RunIndex run) {
         List<Violation> violations = new ArrayList<>();
         new CapacityCheck(run, violations::add).checkRun();
+        new MemoryCheck(run, violations::add).checkRun();
         new SingleOwnerCheck(run, violations::add).checkRun();
         new DurabilityCheck(run, violations::add).checkRun();
         new ContinuityCheck(run, violations::add).checkRun();
         new AnswerCheck(run, violations::add).checkRun();
         new HoldExpiryCheck(run, violations::add).checkRun();
+        new ServiceCheck(run, violations::add).checkRun();
         new PolicyCheck(run, violations::add).checkRun();
         violations.sort(Comparator.comparingLong(Violation::timeUs));
         return violations;

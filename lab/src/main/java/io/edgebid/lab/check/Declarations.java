@@ -35,6 +35,16 @@ final class Declarations {
         return change == null ? initial : change.site().toSite(City.PROCESS_PER_MACHINE);
     }
 
+    /** Returns the larger memory of the machine's declarations, or 0 if it has none. */
+    long getMaxMemoryMib(String siteId, int machine) {
+        Site initial = directory.getSiteOrAbsent(siteId);
+        return Stream.of(initial, getFinalDeclaration(initial))
+                .filter(declaration ->
+                        machine >= 0 && machine < declaration.machines().size())
+                .mapToLong(declaration -> declaration.machines().get(machine).memoryMib())
+                .reduce(0, Math::max);
+    }
+
     /**
      * Returns whether the execution's machine, between its end and {@code untilUs}, had more slots committed than it still
      * declared. A restart there would have needed a slot that the operator had withdrawn.
@@ -57,6 +67,10 @@ final class Declarations {
     }
 
     /** A reload starts a new term, as a failover does. */
+    boolean hasReload(String origin, String host, Interval interval) {
+        return hasReload(origin, interval) || hasReload(host, interval);
+    }
+
     boolean hasReload(String site, Interval interval) {
         return changesBySite.values().stream()
                 .flatMap(change -> change.listReloadTimesUs(site).stream())

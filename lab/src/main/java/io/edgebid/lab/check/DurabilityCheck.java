@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** P3: a placement is acknowledged only once the winner has recorded it, and is never lost afterwards. */
 record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
@@ -35,18 +34,32 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                 }
             }
         }
-        List<TaskTimeline> missingTasks =
-                run.getTasks().stream().filter(run::isMissingAtEnd).toList();
+        checkMissingTasks(_ -> true);
+        Long settledUs = run.getRecord().metadata().settledUs();
+        if (settledUs != null && settledUs < run.getEndUs()) {
+            // The wait for models gives a lost task no more time.
+            new DurabilityCheck(new RunIndex(run.getRecord(), settledUs), violations)
+                    .checkMissingTasks(task -> !run.isMissingAtEnd(run.getTask(task.id())));
+        }
         List<OwedMove> incompleteMoves = run.getTasks().stream()
                 .filter(TaskTimeline::isExpectedToRun)
                 .flatMap(task -> OwedMove.listMoves(task, run.getClockErrorUs()).stream())
-                .filter(move -> !move.isComplete() && !move.mayBeReplaced())
+                .filter(move -> !move.isComplete() && !move.mayBeReplaced(run) && !move.isInProgress(run))
                 .toList();
-        if ((!missingTasks.isEmpty() || !incompleteMoves.isEmpty())
-                && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
+        if (!incompleteMoves.isEmpty() && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
+            SpareCapacity spareCapacity = new SpareCapacity(run);
+            incompleteMoves.forEach(move -> checkIncompleteMove(move, spareCapacity));
+        }
+    }
+
+    private void checkMissingTasks(Predicate<TaskTimeline> isIncluded) {
+        List<TaskTimeline> missingTasks = run.getTasks().stream()
+                .filter(run::isMissingAtEnd)
+                .filter(isIncluded)
+                .toList();
+        if (!missingTasks.isEmpty() && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
             SpareCapacity spareCapacity = new SpareCapacity(run);
             missingTasks.forEach(task -> checkMissingTask(task, spareCapacity));
-            incompleteMoves.forEach(move -> checkIncompleteMove(move, spareCapacity));
         }
     }
 
@@ -101,16 +114,19 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
         }
         if (!started
                 && !(answer.isPreparing()
-                        && (run.hasLargeCheckpoint(task.id()) || wasSlowToStop(task, origin, host, wait)))
+                        && (task.findSource(request)
+                                        .filter(source -> source.readyUs() <= wait.endUs())
+                                        .isPresent()
+                                || run.hasLargeCheckpoint(task.id())
+                                || wasSlowToStop(task, origin, host, wait)))
                 && !run.isDisrupted(origin, host, wait)
-                && Stream.of(origin, host)
-                        .noneMatch(site -> run.getDeclarations().hasReload(site, wait))) {
+                && !run.getDeclarations().hasReload(origin, host, wait)) {
             violations.accept(Rule.NOT_STARTED_WITHOUT_FAULT.createViolation(
                     answeredUs,
                     host,
                     task.id(),
                     "answered started: false with no fault at or between the host and origin " + origin
-                            + (answer.isPreparing() ? ", and no slow stop" : "")));
+                            + (answer.isPreparing() ? ", no ready source and no slow stop" : "")));
         }
     }
 

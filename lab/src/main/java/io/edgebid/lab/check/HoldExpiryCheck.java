@@ -100,6 +100,7 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
     private void checkLeak(TaskTimeline task, Reservation commitment) {
         Interval idleInterval = new Interval(run.getEndUs() - MAX_HOLD_US, run.getEndUs());
         if (commitment.isCommittedDuring(idleInterval)
+                && !isUsedByPreparation(task, commitment)
                 && task.executions().stream()
                         .noneMatch(execution -> execution.endUs() >= idleInterval.startUs()
                                 && (commitment.isForwarding()
@@ -119,6 +120,15 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                     commitment,
                     "is still committed at the end, beside a later one of the same task");
         }
+    }
+
+    private boolean isUsedByPreparation(TaskTimeline task, Reservation commitment) {
+        CutoverDeadlines deadlines = new CutoverDeadlines(run);
+        return commitment.isForwarding()
+                ? task.reservations().stream()
+                        .anyMatch(other ->
+                                !other.site().equals(commitment.site()) && deadlines.isPreparingAtEnd(task, other))
+                : deadlines.isPreparingAtEnd(task, commitment);
     }
 
     private void reportViolation(Rule rule, Reservation reservation, String problem) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.scenario.WorkloadEvent.MoveRequest;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
+import io.edgebid.lab.scenario.WorkloadEvent.Request;
+import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,11 +51,29 @@ record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
     }
 
     /** Returns whether a later request of the client may have replaced the move. */
-    boolean mayBeReplaced() {
-        return task.requests().stream()
-                .anyMatch(other -> other.event() instanceof MoveRequest
-                        && !other.equals(request)
+    boolean mayBeReplaced(RunIndex run) {
+        return Stream.concat(
+                        task.requests().stream().filter(other -> other.event() instanceof MoveRequest),
+                        run.getRecord().history().stream().filter(this::mayHaveShedTask))
+                .anyMatch(other -> !other.equals(request)
                         && !other.answer().isRefused()
                         && requireNonNullElse(other.answer().answeredUs(), Interval.NEVER) > request.scheduledUs());
+    }
+
+    /** The history does not say which tasks a shed with an unknown outcome chose. */
+    private boolean mayHaveShedTask(HistoryLine line) {
+        return line.event() instanceof Shed shed
+                && !line.answer().isDefinite()
+                && (shed.site().equals(((Request) request.event()).site())
+                        || task.executions().stream()
+                                .anyMatch(execution -> execution.site().equals(shed.site())));
+    }
+
+    /** Returns whether a winner has committed the capacity, and the cutover is not overdue at the end of the run. */
+    boolean isInProgress(RunIndex run) {
+        CutoverDeadlines deadlines = new CutoverDeadlines(run);
+        return task.reservations().stream()
+                .anyMatch(
+                        commitment -> isDestination(commitment.site()) && deadlines.isPreparingAtEnd(task, commitment));
     }
 }

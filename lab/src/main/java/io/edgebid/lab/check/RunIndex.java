@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A run record arranged by task and by site. Tasks are keyed by id alone, which a scenario keeps unique. */
@@ -28,6 +30,7 @@ public final class RunIndex {
     private final Map<String, TaskTimeline> tasksById = new LinkedHashMap<>();
     private final Map<String, List<Reservation>> reservationsBySite = new HashMap<>();
     private final Map<ModelResidency.Location, List<ModelResidency>> residenciesByMachine;
+    private final Set<String> recordedModels = new HashSet<>();
     private final FaultTimeline faults;
     private final RoundTrips roundTrips;
     private final DrainTimeline drains;
@@ -35,8 +38,13 @@ public final class RunIndex {
     private final Directory directory;
 
     public RunIndex(RunRecord record) {
+        this(record, record.computeEndUs());
+    }
+
+    /** Takes {@code endUs} for the end of the run. */
+    RunIndex(RunRecord record, long endUs) {
         this.record = record;
-        endUs = record.computeEndUs();
+        this.endUs = endUs;
         directory = record.city().toDirectory(City.PROCESS_PER_MACHINE);
         drains = new DrainTimeline(record.history());
         faults = new FaultTimeline(record);
@@ -52,6 +60,9 @@ public final class RunIndex {
                     log, execution -> getTask(execution.task()).executions().add(execution));
         }
         residenciesByMachine = ModelResidency.parseLogs(record.executionLogs());
+        residenciesByMachine
+                .values()
+                .forEach(residencies -> residencies.forEach(residency -> recordedModels.add(residency.model())));
         record.city().sites().forEach(site -> reservationsBySite.put(site.id(), List.of()));
         record.ledgers().forEach(this::indexLedger);
         for (TaskTimeline task : tasksById.values()) {
@@ -151,10 +162,17 @@ public final class RunIndex {
 
     /** Returns whether the machine of {@code execution} had {@code model} loaded at {@code timeUs}. */
     public boolean isModelLoaded(Execution execution, String model, long timeUs) {
-        return residenciesByMachine
-                .getOrDefault(new ModelResidency.Location(execution.site(), execution.machine()), List.of())
-                .stream()
-                .anyMatch(residency -> residency.model().equals(model) && residency.isLoadedAt(timeUs));
+        return streamResidencies(execution.site(), execution.machine(), model)
+                .anyMatch(residency -> residency.isLoadedAt(timeUs));
+    }
+
+    Stream<ModelResidency> streamResidencies(String site, int machine, String model) {
+        return residenciesByMachine.getOrDefault(new ModelResidency.Location(site, machine), List.of()).stream()
+                .filter(residency -> residency.model().equals(model));
+    }
+
+    boolean hasModelEvents(String model) {
+        return recordedModels.contains(model);
     }
 
     public boolean isRunningAtEnd(Execution execution) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clockErrorUs the bound on the difference between any two hosts' clocks; 0 on one host
  * @param endUs when the run ended, before any node was stopped; null for 10 s after the last event
+ * @param settledUs 10 s after the last event, if the run then waited for its tasks to become ready
  * @param quorumOutages as the simulator observed them, in order for each site; null to infer them from the history
  * @param redeclarations at most one for each site
  * @param maxStopUs the longest time that an execution may take to stop; null if each stops at once
@@ -19,6 +20,7 @@ public record RunMetadata(
         int processCount,
         long clockErrorUs,
         @Nullable Long endUs,
+        @Nullable Long settledUs,
         @Nullable List<QuorumOutage> quorumOutages,
         @Nullable List<Redeclaration> redeclarations,
         @Nullable Long maxStopUs,
@@ -31,7 +33,20 @@ public record RunMetadata(
     }
 
     public RunMetadata(int processCount, long clockErrorUs, @Nullable Long endUs) {
-        this(processCount, clockErrorUs, endUs, null, null, null, null);
+        this(processCount, clockErrorUs, endUs, null, null, null, null, null);
+    }
+
+    /** Returns the metadata of a replay with this {@code history}, which may have lasted longer than its settling time. */
+    public RunMetadata withSettlingTime(List<HistoryLine> history) {
+        return new RunMetadata(
+                processCount,
+                clockErrorUs,
+                endUs,
+                RunRecord.computeSettledUs(history),
+                quorumOutages,
+                redeclarations,
+                maxStopUs,
+                largeCheckpointTasks);
     }
 
     /**

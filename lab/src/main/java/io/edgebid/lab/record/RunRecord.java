@@ -51,9 +51,15 @@ public record RunRecord(
     }
 
     public long computeEndUs() {
-        if (metadata.endUs() != null) {
-            return metadata.endUs();
-        }
+        return metadata.endUs() != null ? metadata.endUs() : computeSettledUs(history);
+    }
+
+    /** See {@link RunMetadata#withSettlingTime}. */
+    public RunRecord withSettlingTime() {
+        return new RunRecord(city, metadata.withSettlingTime(history), history, executionLogs, ledgers, messageCounts);
+    }
+
+    static long computeSettledUs(List<HistoryLine> history) {
         return history.stream().mapToLong(HistoryLine::scheduledUs).max().orElse(0) + Scenario.SETTLING_TIME_US;
     }
 

@@ -165,6 +165,7 @@ public final class SimulatedCity implements RequestSender {
                 nodesById.size(),
                 0,
                 events.getNowUs(),
+                null,
                 quorumOutages,
                 redeclarationsBySite.isEmpty() ? null : List.copyOf(redeclarationsBySite.values()),
                 maxStopNanos == 0 ? null : Timing.toMicros(maxStopNanos),

@@ -47,7 +47,8 @@ public final class SimulatedReplay implements ReplayTarget {
             city.addListener(new MessageTrace(city.getEvents(), trace));
         }
         city.runUntilReady();
-        return city.createRecord(new SimulatedReplay(city, city, () -> {}).replayScenario(scenario, timing));
+        return city.createRecord(new SimulatedReplay(city, city, () -> {}).replayScenario(scenario, timing))
+                .withSettlingTime();
     }
 
     /** Advances time to the end of the run and returns its history. */

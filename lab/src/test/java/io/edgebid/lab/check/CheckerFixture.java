@@ -3,6 +3,7 @@ package io.edgebid.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.lab.record.RecordBuilder;
+import java.util.stream.Stream;
 
 /** The record under test, and the assertion on exactly which rules it breaks. */
 abstract class CheckerFixture {
@@ -17,6 +18,11 @@ abstract class CheckerFixture {
         assertThat(Checker.findViolations(record.build()))
                 .extracting(Violation::rule)
                 .containsExactlyInAnyOrder(expectedRules);
+    }
+
+    /** Null stands for no violation. */
+    void assertBrokenRule(Rule expectedRule) {
+        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }
 
     void assertNoViolation() {

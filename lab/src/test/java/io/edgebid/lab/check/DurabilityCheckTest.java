@@ -15,7 +15,6 @@ import io.edgebid.node.record.ExecutionLine.Reason;
 import io.edgebid.node.record.LedgerLine;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,6 +130,17 @@ class DurabilityCheckTest extends CheckerFixture {
         assertNoViolation();
     }
 
+    @ParameterizedTest
+    @CsvSource({"19000,", "21000, TASK_LOST"})
+    void requiresARestartByTheSettlingTimeOfALongerRun(long restartMs, Rule expectedRule) {
+        record.setSettledMs(20_000)
+                .addPreload("a", 0, 1000, null)
+                .addCrash(ORIGIN, 0, 1000, 10_000)
+                .addRun("a", ORIGIN, 1, restartMs, END_MS, null);
+
+        assertBrokenRule(expectedRule);
+    }
+
     @Test
     void excusesMissingTaskOnlyWithoutRoomWithinLimit() {
         record.addPreload("a", 0, 1000, null);
@@ -180,7 +190,7 @@ class DurabilityCheckTest extends CheckerFixture {
                 .addSubmit(1000, "a", createPlaced(2400, HOST, false))
                 .addRun("a", HOST, 0, 2300, END_MS, null);
 
-        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+        assertBrokenRule(expectedRule);
     }
 
     @ParameterizedTest
@@ -196,7 +206,7 @@ class DurabilityCheckTest extends CheckerFixture {
             record.addRun("other-" + index, HOST, index % 3, 4000, END_MS, null);
         }
 
-        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+        assertBrokenRule(expectedRule);
     }
 
     @ParameterizedTest
@@ -208,6 +218,6 @@ class DurabilityCheckTest extends CheckerFixture {
                 .addPartition(ORIGIN, 1010, 9000)
                 .addRun("a", finalSite, 0, 9500, END_MS, null);
 
-        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+        assertBrokenRule(expectedRule);
     }
 }

@@ -29,6 +29,7 @@ import io.edgebid.node.record.ExecutionLine.Reason;
 import io.edgebid.node.record.LedgerLine;
 import io.edgebid.node.record.MessageCountLine;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,6 +59,8 @@ public final class RecordBuilder {
     private LedgerLine.Cause cause;
     private List<RunMetadata.Redeclaration> redeclarations;
     private long clockErrorUs;
+    private long endMs = END_MS;
+    private Long settledUs;
     private Long maxStopUs;
     private List<String> largeCheckpointTasks;
     private List<QuorumOutage> quorumOutages;
@@ -101,6 +104,16 @@ public final class RecordBuilder {
 
     public RecordBuilder setLargeCheckpointTasks(String... taskIds) {
         largeCheckpointTasks = List.of(taskIds);
+        return this;
+    }
+
+    public RecordBuilder setEndMs(long timeMs) {
+        endMs = timeMs;
+        return this;
+    }
+
+    public RecordBuilder setSettledMs(long timeMs) {
+        settledUs = timeMs * 1000;
         return this;
     }
 
@@ -203,6 +216,46 @@ public final class RecordBuilder {
         return reason == null ? this : addStop(task, endMs, reason);
     }
 
+    /** Makes the last execution ready. */
+    public RecordBuilder addReady(long timeMs) {
+        List<ExecutionLine> log = executionLogs.getLast();
+        ExecutionLine start = log.stream()
+                .filter(line -> line.event() == ExecutionLine.Event.START)
+                .findFirst()
+                .orElseThrow();
+        return insertLine(new ExecutionLine(
+                timeMs * 1000, ExecutionLine.Event.READY, start.task(), null, null, null, null, null));
+    }
+
+    /** Starts the log of a process that runs no task. */
+    public RecordBuilder addEmptyLog() {
+        executionLogs.add(new ArrayList<>());
+        return this;
+    }
+
+    /** Adds a model's load and unload to the last log, without the events from END_MS on. */
+    public RecordBuilder addModel(
+            String model, long memoryMib, String site, int machine, long startMs, long loadedMs, long unloadedMs) {
+        List<Long> timesMs = List.of(startMs, loadedMs, unloadedMs);
+        List<ExecutionLine.Event> events = List.of(
+                ExecutionLine.Event.MODEL_LOADING,
+                ExecutionLine.Event.MODEL_LOADED,
+                ExecutionLine.Event.MODEL_UNLOADED);
+        for (int index = 0; index < events.size(); index++) {
+            if (timesMs.get(index) < END_MS) {
+                insertLine(ExecutionLine.ofModel(
+                        timesMs.get(index) * 1000, events.get(index), site, machine, model, memoryMib));
+            }
+        }
+        return this;
+    }
+
+    private RecordBuilder insertLine(ExecutionLine line) {
+        executionLogs.getLast().add(line);
+        executionLogs.getLast().sort(Comparator.comparingLong(ExecutionLine::timeUs));
+        return this;
+    }
+
     /** Appends a stop, and a later step of other tasks, to the log of the last execution. */
     public RecordBuilder addStop(String task, long timeMs, Reason reason) {
         executionLogs
@@ -280,7 +333,14 @@ public final class RecordBuilder {
                                 .toList(),
                         CITY.links()),
                 new RunMetadata(
-                        9, clockErrorUs, END_MS * 1000, quorumOutages, redeclarations, maxStopUs, largeCheckpointTasks),
+                        9,
+                        clockErrorUs,
+                        endMs * 1000,
+                        settledUs,
+                        quorumOutages,
+                        redeclarations,
+                        maxStopUs,
+                        largeCheckpointTasks),
                 history,
                 executionLogs,
                 merged,

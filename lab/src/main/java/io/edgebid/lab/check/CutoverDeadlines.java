@@ -1,0 +1,58 @@
+package io.edgebid.lab.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.node.record.LedgerLine;
+import io.edgebid.node.record.LedgerLine.Cause;
+
+/** Says until when a move may keep both its source's and its winner's capacity. */
+record CutoverDeadlines(RunIndex run) {
+    /** The default {@code max_preparation_s} of an offload. */
+    private static final long MAX_PREPARATION_US = 9_000_000;
+
+    /** The default {@code max_preparation_s} of a return, a recall or a drain. */
+    private static final long MAX_BACKGROUND_PREPARATION_US = 600_000_000;
+
+    /** Returns by when a move that began at {@code startUs} has stopped its source and freed its capacity. */
+    long computeReleaseDeadlineUs(long startUs) {
+        // A handover is part of a request if nothing is prepared, so it gets the time of one.
+        return startUs
+                + MAX_PREPARATION_US
+                + AnswerCheck.ANSWER_TIMEOUT_US
+                + run.getMaxStopUs()
+                + run.getClockErrorUs();
+    }
+
+    /** Returns whether, at the end of the run, {@code commitment} is that of a winner which may still wait for the task. */
+    boolean isPreparingAtEnd(TaskTimeline task, Reservation commitment) {
+        long endUs = run.getEndUs();
+        if (commitment.isForwarding() || !commitment.isCommittedDuring(new Interval(endUs, endUs))) {
+            return false;
+        }
+        boolean isUnused = task.executions().stream()
+                .noneMatch(execution -> commitment.isOnMachineOf(execution)
+                        && execution.startUs() <= endUs
+                        && execution.endUs() > commitment.getStartUs());
+        return isUnused
+                && task.executions().stream().anyMatch(run::isRunningAtEnd)
+                && endUs <= computeReleaseDeadlineUs(findWaitEndUs(task, commitment));
+    }
+
+    /** A move that can wait does so for its model, and then has as long as an offload to restore the state. */
+    private long findWaitEndUs(TaskTimeline task, Reservation commitment) {
+        LedgerLine line = commitment.line();
+        Submit submit = task.findSubmit();
+        long startUs = commitment.getStartUs();
+        if (submit == null
+                || !(line.cause() == Cause.RETURN || line.cause() == Cause.RECALL || line.cause() == Cause.DRAIN)) {
+            return startUs;
+        }
+        long loadedUs = run.streamResidencies(commitment.site(), requireNonNull(line.machine()), submit.model())
+                .filter(residency -> residency.endUs() >= run.getEndUs())
+                .mapToLong(ModelResidency::loadedUs)
+                .min()
+                .orElse(startUs);
+        return Math.clamp(loadedUs, startUs, startUs + MAX_BACKGROUND_PREPARATION_US);
+    }
+}

@@ -1,0 +1,93 @@
+package io.edgebid.lab.check;
+
+import static io.edgebid.lab.record.RecordBuilder.createPreparing;
+
+import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.WorkloadEvent.Offload;
+import io.edgebid.lab.scenario.WorkloadEvent.Shed;
+import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.node.record.LedgerLine.Cause;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules for a move whose source keeps running while its winner prepares. */
+class PreparedMoveCheckTest extends CheckerFixture {
+    @ParameterizedTest
+    @CsvSource({"500,", "1500, NOT_STARTED_WITHOUT_FAULT"})
+    void allowsPreparingOnlyForAReadySource(long readyMs, Rule expectedRule) {
+        addPreparedOffload(readyMs, 4000);
+        assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12000, 0,", "12001, 0, SOURCE_RELEASE_LATE", "17000, 5000,", "17001, 5000, SOURCE_RELEASE_LATE"})
+    void requiresTheReleaseByTheDeadlinePlusTheStop(long stopMs, long maxStopMs, Rule expectedRule) {
+        addPreparedOffload(500, stopMs);
+        record.setMaxStopMs(maxStopMs);
+        assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"host, 5000,", "origin, 5000,", "distant, 5000, SOURCE_RELEASE_LATE", "host, 13000, SOURCE_RELEASE_LATE"
+    })
+    void excusesALateReleaseOnlyByAFaultOfItsMove(String site, double crashMs, Rule expectedRule) {
+        addPreparedOffload(500, 15_000);
+        record.addCrash(site, 2, crashMs, crashMs + 1000);
+        assertBrokenRule(expectedRule);
+    }
+
+    @Test
+    void detectsAPreparationThatNeverEnds() {
+        addUnfinishedOffload(END_MS);
+        assertBrokenRules(Rule.MOVE_DROPPED, Rule.SOURCE_RELEASE_LATE, Rule.CAPACITY_LEAK);
+    }
+
+    @Test
+    void allowsAMoveThatFoundAnotherWinnerShortlyBeforeTheEnd() {
+        addUnfinishedOffload(3000);
+        record.addCrash(HOST, 0, 2000, 9000);
+        assertBrokenRules(Rule.MOVE_DROPPED);
+        record.addCommitment("a", HOST, 1, END_MS - 5000, END_MS);
+        assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"origin, UNKNOWN,", "origin, OK, MOVE_DROPPED", "distant, UNKNOWN, MOVE_DROPPED"})
+    void allowsAShedWithAnUnknownOutcomeToReplaceAMove(String site, RequestOutcome outcome, Rule expectedRule) {
+        addUnfinishedOffload(3000);
+        record.addCrash(HOST, 0, 2000, 9000)
+                .addSitePause(site, 5000, 6000)
+                .addRequest(new Shed(5000.0, site, 1), Answer.of(6_000_000, outcome, null));
+        assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DRAIN, 30000,", "DRAIN, 20000,", "DRAIN, 18000, CAPACITY_LEAK", "WATERMARK, 30000, CAPACITY_LEAK"})
+    void letsOnlyABackgroundMoveWaitForItsModel(Cause cause, long loadedMs, Rule expectedRule) {
+        record.addPreload("a", 0, END_MS, null)
+                .setCause(cause)
+                .addCommitment("a", HOST, 0, 1000, END_MS)
+                .addCommitment("a", ORIGIN, null, 1000, END_MS)
+                .addEmptyLog()
+                .addModel("detector", 100, HOST, 0, 1000, loadedMs, END_MS);
+        // The winner's capacity and the origin's forwarding uplink.
+        assertBrokenRules(expectedRule == null ? new Rule[0] : new Rule[] {expectedRule, expectedRule});
+    }
+
+    private void addPreparedOffload(long readyMs, long stopMs) {
+        record.addPreload("a", 0, stopMs, Reason.SUSPENDED)
+                .addReady(readyMs)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(1040, HOST))
+                .addCommitment("a", HOST, 0, 1030, END_MS)
+                .addExecution("a", HOST, 0, stopMs + 10, END_MS, null, 1_000_000);
+    }
+
+    private void addUnfinishedOffload(long releaseMs) {
+        record.addPreload("a", 0, END_MS, null)
+                .addReady(500)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(1040, HOST))
+                .addCommitment("a", HOST, 0, 1030, releaseMs);
+    }
+}
