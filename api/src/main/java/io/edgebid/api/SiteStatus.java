@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the lowest machine index of the leading process
  * @param policy the values that are set, by their keys in the directory file
+ * @param originFractions the most that an origin, or {@code *} for any other, may take; 0 if it is not served
  * @param failureTolerance how many more voters may crash before the site loses its quorum
  * @param failingTaskCount this origin's tasks that have not been ready since an execution failed
  * @param unreachableTaskCount this origin's tasks whose host it cannot reach
@@ -38,6 +39,7 @@ public record SiteStatus(
         List<Integer> drainingMachines,
         @Nullable String district,
         Map<String, Double> policy,
+        @Nullable Map<String, Double> originFractions,
 
         @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
         OnOriginUnreachable onOriginUnreachable) {

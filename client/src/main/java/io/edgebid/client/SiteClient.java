@@ -9,6 +9,7 @@ import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DrainStatus;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.EventFilter;
+import io.edgebid.api.GuestListing;
 import io.edgebid.api.HoldListing;
 import io.edgebid.api.MachineListing;
 import io.edgebid.api.NodeHealth;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +142,8 @@ public final class SiteClient {
 
     /** Returns every task that was submitted to this site, fetched page by page. */
     public CompletableFuture<List<TaskStatus>> listTasks() {
-        return appendTaskPages(new ArrayList<>(), "");
+        return appendPages(
+                "/v1/tasks", TaskListing.class, TaskListing::tasks, TaskListing::nextAfter, new ArrayList<>(), "");
     }
 
     public CompletableFuture<TaskHistory> getTaskHistory(String taskId) {
@@ -172,6 +175,12 @@ public final class SiteClient {
 
     public CompletableFuture<PeerListing> listPeers() {
         return queryLeader("/v1/peers", PeerListing.class);
+    }
+
+    /** Returns every task that this site hosts for another origin, fetched page by page. */
+    public CompletableFuture<List<GuestListing.Guest>> listGuests() {
+        return appendPages(
+                "/v1/guests", GuestListing.class, GuestListing::guests, GuestListing::nextAfter, new ArrayList<>(), "");
     }
 
     public CompletableFuture<HoldListing> listHolds() {
@@ -222,14 +231,20 @@ public final class SiteClient {
         });
     }
 
-    private CompletableFuture<List<TaskStatus>> appendTaskPages(List<TaskStatus> tasks, String encodedAfterId) {
-        String target = "/v1/tasks?limit=" + ApiLimits.MAX_PAGE_SIZE + "&after=" + encodedAfterId;
-        return queryLeader(target, TaskListing.class).thenCompose(page -> {
-            tasks.addAll(page.tasks());
-            String nextAfter = page.nextAfter();
+    private <P, T> CompletableFuture<List<T>> appendPages(
+            String path,
+            Class<P> pageType,
+            Function<P, List<T>> getItems,
+            Function<P, @Nullable String> getNextAfter,
+            List<T> items,
+            String encodedAfterId) {
+        String target = path + "?limit=" + ApiLimits.MAX_PAGE_SIZE + "&after=" + encodedAfterId;
+        return queryLeader(target, pageType).thenCompose(page -> {
+            items.addAll(getItems.apply(page));
+            String nextAfter = getNextAfter.apply(page);
             return nextAfter == null
-                    ? CompletableFuture.completedFuture(tasks)
-                    : appendTaskPages(tasks, encodeId(nextAfter));
+                    ? CompletableFuture.completedFuture(items)
+                    : appendPages(path, pageType, getItems, getNextAfter, items, encodeId(nextAfter));
         });
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.GuestListing;
 import io.edgebid.api.HoldListing;
 import io.edgebid.api.MachineListing;
 import io.edgebid.api.Outcome;
@@ -201,6 +202,31 @@ final class ResultFormatter {
 
     static String formatIndexes(List<Integer> indexes) {
         return indexes.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    static String formatGuests(GuestListing listing) {
+        return TerminalText.formatTable(
+                List.of(
+                        "ORIGIN",
+                        "TASK",
+                        "MODEL",
+                        "PRIORITY",
+                        "MACHINE",
+                        "SLOTS",
+                        "MEMORY_MIB",
+                        "UPLINK_MBPS",
+                        "RUNNING"),
+                listing.guests(),
+                guest -> List.of(
+                        guest.origin(),
+                        guest.task(),
+                        guest.model(),
+                        guest.priority(),
+                        guest.machine(),
+                        guest.acceleratorSlots(),
+                        guest.memoryMib(),
+                        guest.uplinkMbps(),
+                        guest.running()));
     }
 
     static String formatHolds(HoldListing listing) {

@@ -1,10 +1,12 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.GuestListing;
 import io.edgebid.api.TaskListing;
 import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,6 +31,9 @@ public final class StatusCommand extends QueryCommand {
     @Option(names = "--tasks", description = "List the tasks that were submitted to the site.")
     private boolean listsTasks;
 
+    @Option(names = "--guests", description = "List the tasks that the site hosts for other origins.")
+    private boolean listsGuests;
+
     @Option(names = "--holds", description = "List the site's live capacity holds.")
     private boolean listsHolds;
 
@@ -37,10 +42,11 @@ public final class StatusCommand extends QueryCommand {
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        int subjectCount =
-                (taskId == null ? 0 : 1) + (listsTasks ? 1 : 0) + (listsHolds ? 1 : 0) + (listsMachines ? 1 : 0);
+        long subjectCount = Stream.of(taskId != null, listsTasks, listsGuests, listsHolds, listsMachines)
+                .filter(given -> given)
+                .count();
         if (subjectCount > 1) {
-            throw new IllegalArgumentException("give at most one of TASK, --tasks, --holds and --machines");
+            throw new IllegalArgumentException("give at most one of TASK, --tasks, --guests, --holds and --machines");
         }
         if (siteOptions.findCity() != null && subjectCount == 0) {
             return CityStatus.querySites(transport, siteOptions.listSites(), SiteClient::getSite)
@@ -53,6 +59,8 @@ public final class StatusCommand extends QueryCommand {
             printResult(
                     new TaskListing(client.listTasks().join(), null),
                     listing -> ResultFormatter.formatTasks(listing.tasks()));
+        } else if (listsGuests) {
+            printResult(new GuestListing(client.listGuests().join(), null), ResultFormatter::formatGuests);
         } else if (listsHolds) {
             printResult(client.listHolds().join(), ResultFormatter::formatHolds);
         } else if (listsMachines) {

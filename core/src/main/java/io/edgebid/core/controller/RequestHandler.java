@@ -77,6 +77,7 @@ final class RequestHandler {
             case GET_SITE -> answerRead(caller, views.describeSite());
             case LIST_MACHINES -> answerRead(caller, views.listMachines());
             case LIST_PEERS -> answerRead(caller, views.listPeers());
+            case LIST_GUESTS -> answerRead(caller, views.listGuests(request.getListGuests()));
             case LIST_HOLDS -> answerRead(caller, views.listHolds());
             case OPERATION_NOT_SET ->
                 requests.sendReply(caller, createInvalidReply("the site's leader does not know this operation"));

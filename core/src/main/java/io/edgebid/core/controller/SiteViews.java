@@ -16,8 +16,10 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.DeviceView;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.EventPage;
+import io.edgebid.core.proto.GuestPage;
 import io.edgebid.core.proto.HoldList;
 import io.edgebid.core.proto.HoldView;
+import io.edgebid.core.proto.ListGuests;
 import io.edgebid.core.proto.ListTasks;
 import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.MachineList;
@@ -30,11 +32,14 @@ import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskPage;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskView;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +68,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
     }
 
     ClientReply listTasks(ListTasks query) {
-        int limit = query.getLimit() > 0 ? Math.min(query.getLimit(), MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+        int limit = resolveLimit(query.getLimit());
         TaskPage.Builder page = TaskPage.newBuilder();
         Iterator<TaskRecord> tasks =
                 context.getLedger().getTasks().streamAfter(query.getAfterId()).iterator();
@@ -78,6 +83,34 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                 .build();
     }
 
+    /** A page is far below the limit of a frame, since a guest's parameters and districts are left out. */
+    ClientReply listGuests(ListGuests query) {
+        ReservationTable reservations = context.getLedger().getReservations();
+        NavigableMap<String, Reservation> guestsById = new TreeMap<>();
+        reservations
+                .streamHosted(_ -> true)
+                .filter(guest -> !context.isLocal(guest.getOrigin()) && ReservationTable.isCommitment(guest))
+                .forEach(guest ->
+                        guestsById.put(guest.getOrigin() + "/" + guest.getSpec().getId(), guest));
+        Collection<Reservation> remaining =
+                guestsById.tailMap(query.getAfterId(), false).values();
+        GuestPage.Builder page = GuestPage.newBuilder();
+        remaining.stream()
+                .limit(resolveLimit(query.getLimit()))
+                .forEach(guest -> page.addTasksBuilder()
+                        .setOrigin(guest.getOrigin())
+                        .setSpec(guest.getSpec().toBuilder().clearParameters().clearAllowedDistricts())
+                        .setMachine(guest.getMachine())
+                        .setRunning(guest.getExecutionId() != 0));
+        return ClientReply.newBuilder()
+                .setGuests(page.setTruncated(page.getTasksCount() < remaining.size()))
+                .build();
+    }
+
+    private static int resolveLimit(int limit) {
+        return limit > 0 ? Math.min(limit, MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
+    }
+
     ClientReply describeSite() {
         Capacity capacity = context.getLedger().getCapacity();
         TaskCounts counts = context.getLedger().getTasks().getCounts();
@@ -87,6 +120,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setId(context.getSiteId())
                         .setDistrict(context.getSite().district())
                         .putAllPolicy(describePolicy(context.getSite().policy()))
+                        .putAllOriginFractions(context.getSite().policy().resolveOriginFractions())
                         .setOriginLeaseRequired(context.getSite().policy().requiresOriginLease())
                         .setLeader(context.getNode().index())
                         .addAllVoters(quorum.getVoters())

@@ -141,6 +141,15 @@ public final class ReservationTable {
         return holdTotalsByOrigin.getOrDefault(origin, HoldTotal.NONE);
     }
 
+    /** Returns what is held or committed for the tasks of {@code origin}. */
+    public Resources sumReserved(String origin) {
+        return hostedByOrigin
+                .streamRows(origin)
+                .filter(ReservationTable::isCommitment)
+                .map(reservation -> Resources.of(reservation.getSpec()))
+                .reduce(getHoldTotal(origin).resources(), Resources::plus);
+    }
+
     /** Lists the origins that have a reservation here that was confirmed. */
     public List<String> listHostedOrigins() {
         return hostedByOrigin.listGroups();

@@ -1,7 +1,11 @@
 package io.edgebid.core.model;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param onOriginUnreachable the default of the tasks that are submitted to the site
  * @param cacheFraction the part of each machine's free memory that idle models may take
  * @param warmModels the demand that the operator expects, in addition to what the site has seen
+ * @param servedOrigins the only other sites whose tasks the site takes
+ * @param originFractions the most that the tasks of one other origin may take, by its id or else by {@link #ANY_ORIGIN}
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -28,7 +34,9 @@ public record SitePolicy(
         @Nullable Integer checkpointRateMbps,
         @Nullable OnOriginUnreachable onOriginUnreachable,
         @Nullable Double cacheFraction,
-        @Nullable List<ModelHint> warmModels) {
+        @Nullable List<ModelHint> warmModels,
+        @Nullable List<String> servedOrigins,
+        @Nullable Map<String, Double> originFractions) {
     /** The values of the API's field of the same name. */
     public enum OnOriginUnreachable {
         CONTINUE,
@@ -36,6 +44,8 @@ public record SitePolicy(
     }
 
     public static final SitePolicy NONE = new SitePolicy(null, null, null, null, null, null, null);
+
+    public static final String ANY_ORIGIN = "*";
 
     private static final double DEFAULT_LOW_TO_HIGH_RATIO = 0.85;
     private static final double DEFAULT_MOVE_COOLDOWN_S = 30;
@@ -57,6 +67,11 @@ public record SitePolicy(
             if (warmModels.stream().map(ModelHint::model).distinct().count() < warmModels.size()) {
                 throw new IllegalArgumentException("warm_models must not name a model twice");
             }
+        }
+        servedOrigins = servedOrigins == null ? null : List.copyOf(servedOrigins);
+        if (originFractions != null) {
+            originFractions.forEach((origin, fraction) -> checkRange("origin_fractions." + origin, fraction, 0, 1));
+            originFractions = Collections.unmodifiableMap(new TreeMap<>(originFractions));
         }
         if ((reservedFraction == null) != (reservedPriority == null)) {
             throw new IllegalArgumentException("reserved_fraction and reserved_priority must be set together");
@@ -83,6 +98,8 @@ public record SitePolicy(
                 null,
                 null,
                 null,
+                null,
+                null,
                 null);
     }
 
@@ -98,7 +115,56 @@ public record SitePolicy(
                 checkpointRateMbps,
                 value,
                 cacheFraction,
-                warmModels);
+                warmModels,
+                servedOrigins,
+                originFractions);
+    }
+
+    public SitePolicy withOriginLimits(@Nullable List<String> origins, @Nullable Map<String, Double> fractions) {
+        return new SitePolicy(
+                highWatermark,
+                lowWatermark,
+                reservedFraction,
+                reservedPriority,
+                hostingFraction,
+                moveCooldownS,
+                returnsPerSecond,
+                checkpointRateMbps,
+                onOriginUnreachable,
+                cacheFraction,
+                warmModels,
+                origins,
+                fractions);
+    }
+
+    /** Returns the most that the tasks of this other origin may take: 0 if it is not served, and null without a limit. */
+    public @Nullable Double findOriginFraction(String origin) {
+        if (servedOrigins != null && !servedOrigins.contains(origin)) {
+            return 0.0;
+        }
+        return originFractions == null ? null : originFractions.getOrDefault(origin, originFractions.get(ANY_ORIGIN));
+    }
+
+    /** Returns the origin fractions that alone have the effect of both limits on origins. */
+    public Map<String, Double> resolveOriginFractions() {
+        if (servedOrigins == null) {
+            return Objects.requireNonNullElse(originFractions, Map.of());
+        }
+        Map<String, Double> fractions = new TreeMap<>(Map.of(ANY_ORIGIN, 0.0));
+        servedOrigins.forEach(
+                origin -> fractions.put(origin, Objects.requireNonNullElse(findOriginFraction(origin), 1.0)));
+        return fractions;
+    }
+
+    /** Lists the sites that the policy names. */
+    public List<String> listNamedOrigins() {
+        List<String> origins = new ArrayList<>(Objects.requireNonNullElse(servedOrigins, List.of()));
+        if (originFractions != null) {
+            originFractions.keySet().stream()
+                    .filter(origin -> !origin.equals(ANY_ORIGIN))
+                    .forEach(origins::add);
+        }
+        return origins;
     }
 
     /** Returns whether, by default, only this site can renew the leases of its tasks at other sites. */
@@ -136,7 +202,9 @@ public record SitePolicy(
                 checkpointRateMbps,
                 onOriginUnreachable,
                 fraction,
-                warmModels);
+                warmModels,
+                servedOrigins,
+                originFractions);
     }
 
     public double resolveCacheFraction() {

@@ -69,8 +69,8 @@ public final class Bidder {
         this.growthMeter = new GrowthMeter(measureForeignShare(), context.getNowNanos());
     }
 
-    public LoadReport createReport() {
-        LoadReport.Builder report = capacityPolicy.describeRoom();
+    public LoadReport createReport(String origin) {
+        LoadReport.Builder report = capacityPolicy.describeRoom(origin);
         models.describeWarmRoom(report);
         return report.setHoldCount(reservations.getHoldCount())
                 .setGrowth((float) growthMeter.measureGrowth(measureForeignShare(), context.getNowNanos()))

@@ -22,6 +22,7 @@ import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ public final class CapacityPolicy {
         TaskSpec spec = terms.getSpec();
         MoveCause cause = terms.getCause();
         boolean background = Demand.isBackground(cause);
-        List<Quota> quotas = listQuotas(!context.isLocal(origin), background);
+        List<Quota> quotas = listQuotas(origin, background);
         DeclineReason quota = Quotas.findExceeded(quotas, spec, cause);
         if (quota != null) {
             // A background move is retried later, so it does not wait for holds to end.
@@ -92,6 +93,11 @@ public final class CapacityPolicy {
             // A later leader may have an earlier release, which declines with this reason too.
             return DeclineReason.DECLINE_REASON_UNSPECIFIED;
         }
+        // A quota alone would admit a task that declares no resources.
+        if (!context.isLocal(origin)
+                && Objects.equals(context.getSite().policy().findOriginFraction(origin), 0.0)) {
+            return DeclineReason.DECLINE_REASON_HOSTING_LIMIT;
+        }
         if (!workers.supportsModel(spec) || (terms.hasMachine() && lacksModel(terms.getMachine(), spec))) {
             return DeclineReason.DECLINE_REASON_MODEL;
         }
@@ -103,7 +109,7 @@ public final class CapacityPolicy {
 
     /** Returns whether the policy would admit a pending task once {@code released} has become free. */
     boolean fitsQuotas(String origin, TaskSpec spec, Resources released) {
-        List<Quota> quotas = listQuotas(!context.isLocal(origin), /* background= */ false);
+        List<Quota> quotas = listQuotas(origin, /* background= */ false);
         return Quotas.findExceeded(quotas, spec, MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
     }
 
@@ -135,7 +141,7 @@ public final class CapacityPolicy {
         // Slots and memory are claimed on their machines only.
         Resources room =
                 capacity.getFree().minus(new Resources(0, 0, claimed.total().uplinkMbps()));
-        for (Quota quota : listQuotas(/* foreign= */ false, /* background= */ false)) {
+        for (Quota quota : listQuotas(context.getSiteId(), /* background= */ false)) {
             if (priority < quota.getExemptPriority()) {
                 room = room.min(Quotas.getRoom(quota).minus(claimed.total()));
             }
@@ -169,13 +175,14 @@ public final class CapacityPolicy {
                         context.getSiteId(),
                         reason,
                         Resources.of(spec),
-                        describeRoom().build())
+                        describeRoom(context.getSiteId()).build())
                 .build();
     }
 
-    LoadReport.Builder describeRoom() {
+    /** Describes the room that tasks of {@code origin} may use. */
+    LoadReport.Builder describeRoom(String origin) {
         LoadReport.Builder report = selector.describeRoom(ResourcesByMachine.EMPTY)
-                .addAllQuotas(listQuotas(/* foreign= */ true, /* background= */ true));
+                .addAllQuotas(listQuotas(origin, /* background= */ true));
         for (int priority : claims.listPriorities()) {
             ResourcesByMachine claimed = claims.sumClaims(priority - 1, MoveCause.MOVE_CAUSE_SUBMISSION);
             LoadReport.Builder unclaimed = selector.describeRoom(claimed);
@@ -188,7 +195,8 @@ public final class CapacityPolicy {
         return isAtTaskLimit(context.getSiteId()) ? report.clearFreeSlots().clearFreeMemoryMib() : report;
     }
 
-    private List<Quota> listQuotas(boolean foreign, boolean background) {
+    private List<Quota> listQuotas(String origin, boolean background) {
+        boolean foreign = !context.isLocal(origin);
         SitePolicy policy = context.getSite().policy();
         List<Quota> quotas = new ArrayList<>();
         if (foreign && policy.hostingFraction() != null) {
@@ -196,6 +204,15 @@ public final class CapacityPolicy {
             quotas.add(Quotas.createQuota(
                             DeclineReason.DECLINE_REASON_HOSTING_LIMIT,
                             getRoomUnder(policy.hostingFraction()).plus(own))
+                    .build());
+        }
+        Double originFraction = foreign ? policy.findOriginFraction(origin) : null;
+        if (originFraction != null) {
+            Resources others = capacity.getReserved()
+                    .minus(context.getLedger().getReservations().sumReserved(origin));
+            quotas.add(Quotas.createQuota(
+                            DeclineReason.DECLINE_REASON_HOSTING_LIMIT,
+                            getRoomUnder(originFraction).plus(others))
                     .build());
         }
         if (policy.reservedFraction() != null && policy.reservedPriority() != null) {

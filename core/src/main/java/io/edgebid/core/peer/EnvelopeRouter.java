@@ -11,6 +11,7 @@ import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,9 +32,9 @@ public final class EnvelopeRouter {
 
     private final LeaderContext context;
     private final PeerTable peers;
-    private final Supplier<LoadReport> reportSupplier;
+    private final Function<String, LoadReport> reportSupplier;
 
-    public EnvelopeRouter(LeaderContext context, PeerTable peers, Supplier<LoadReport> reportSupplier) {
+    public EnvelopeRouter(LeaderContext context, PeerTable peers, Function<String, LoadReport> reportSupplier) {
         this.context = context;
         this.peers = peers;
         this.reportSupplier = reportSupplier;
@@ -138,7 +139,7 @@ public final class EnvelopeRouter {
             }
         }
         if (reportRequired) {
-            envelope.setReport(reportSupplier.get());
+            envelope.setReport(reportSupplier.apply(peer.getId()));
         }
         if (peer.getReceiptNanos() != Timing.NEVER) {
             envelope.setEcho(peer.getLatestTime()).setEchoDelayNanos(context.getAge(peer.getReceiptNanos()));

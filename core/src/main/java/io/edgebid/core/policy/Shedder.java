@@ -9,10 +9,14 @@ import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskRecord;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Relieves the site: by itself, from above its high watermark down to its low one, and when a client asks. */
@@ -73,7 +77,7 @@ public final class Shedder {
                 .filter(reservation -> evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_WATERMARK)
                         && (aboveHigh || evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_WATERMARK) == null))
                 .toList();
-        List<Reservation> chosen = evictions.startChoice().choose(candidates, computeRemainingExcess());
+        List<Reservation> chosen = chooseEvictions(candidates, computeRemainingExcess());
         capacity.setOverloaded(aboveHigh
                 || !chosen.isEmpty()
                 || !evictions.sumLeaving().total().isZero());
@@ -83,6 +87,50 @@ public final class Shedder {
                 afterEach.run();
             }
         }
+    }
+
+    private List<Reservation> chooseEvictions(List<Reservation> candidates, Resources excess) {
+        EvictionChoice choice = evictions.startChoice();
+        List<Reservation> chosen = protectOwnTasks(choice.choose(candidates, excess), excess);
+        // Guests take the place of the protected tasks.
+        Set<Reservation> kept = new HashSet<>(chosen);
+        List<Reservation> guests = candidates.stream()
+                .filter(candidate -> isGuest(candidate) && !kept.contains(candidate))
+                .toList();
+        chosen.addAll(choice.choose(guests, excess.getExcessOver(choice.sumRelief(chosen))));
+        return chosen;
+    }
+
+    /** Drops each own task whose move would be needless if the guests of a lower priority left, even if they cannot. */
+    private List<Reservation> protectOwnTasks(List<Reservation> chosen, Resources excess) {
+        List<Reservation> kept =
+                new ArrayList<>(chosen.stream().filter(this::isGuest).toList());
+        Set<Reservation> chosenGuests = new HashSet<>(kept);
+        NavigableMap<Integer, Resources> stayingByPriority = new TreeMap<>();
+        reservations
+                .streamHosted(_ -> true)
+                .filter(guest -> isGuest(guest)
+                        && guest.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                        && !evictions.isOpen(guest)
+                        && !evictions.isLeaving(guest)
+                        && !chosenGuests.contains(guest))
+                .forEach(guest -> stayingByPriority.merge(
+                        guest.getSpec().getPriority(), evictions.computeRelief(guest), Resources::plus));
+        Resources remaining = kept.stream().map(evictions::computeRelief).reduce(excess, Resources::getExcessOver);
+        for (Reservation own : chosen) {
+            Resources needed = stayingByPriority.headMap(own.getSpec().getPriority()).values().stream()
+                    .reduce(remaining, Resources::getExcessOver);
+            Resources relief = evictions.computeRelief(own);
+            if (!isGuest(own) && !needed.min(relief).isZero()) {
+                kept.add(own);
+                remaining = remaining.getExcessOver(relief);
+            }
+        }
+        return kept;
+    }
+
+    private boolean isGuest(Reservation reservation) {
+        return !context.isLocal(reservation.getOrigin());
     }
 
     private boolean isOffloadable(Reservation reservation) {

@@ -82,7 +82,7 @@ class SiteLeaseHolderTest {
     private List<SiteEnvelope> takeEnvelopes() {
         List<SiteEnvelope> envelopes = new ArrayList<>();
         context.releaseSiteMessages(requireNonNull(context.takeOutput()));
-        new EnvelopeRouter(context, new PeerTable(context, List.of()), LoadReport::getDefaultInstance)
+        new EnvelopeRouter(context, new PeerTable(context, List.of()), _ -> LoadReport.getDefaultInstance())
                 .flush(() -> List.of(0), context::getNowNanos, (_, _, envelope, _) -> envelopes.add(envelope));
         return envelopes;
     }

@@ -1,5 +1,6 @@
 package io.edgebid.lab.check;
 
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine.Cause;
@@ -44,6 +45,7 @@ public final class DueMoves {
         }
         if (spareCapacity
                 .getLoad(host, end, machine -> !drains.isDraining(host, machine, end))
+                .plus(null, task.site().equals(host) ? Resources.ZERO.minus(sumLowerGuests(task)) : Resources.ZERO)
                 .isOverloadedBy(task)) {
             return findTarget(task, host, Cause.WATERMARK, isNotShedding);
         }
@@ -55,6 +57,23 @@ public final class DueMoves {
                         && spareCapacity
                                 .getLoad(site, end, machine -> !drains.mayBeDraining(site, machine, end))
                                 .isBelowLowWatermark());
+    }
+
+    /** Guests do not make a site shed its own task of a higher priority. */
+    private Resources sumLowerGuests(Submit own) {
+        Resources sum = Resources.ZERO;
+        for (TaskTimeline task : run.getTasks()) {
+            Submit guest = task.findSubmit();
+            if (guest != null
+                    && !guest.site().equals(own.site())
+                    && guest.getPriority() < own.getPriority()
+                    && task.reservations().stream()
+                            .anyMatch(reservation ->
+                                    reservation.site().equals(own.site()) && reservation.isCommittedDuring(end))) {
+                sum = sum.plus(guest.getResources());
+            }
+        }
+        return sum;
     }
 
     /** Each pending task with a higher priority may have claimed one machine, at one of the sites. */

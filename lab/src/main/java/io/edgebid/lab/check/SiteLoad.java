@@ -9,6 +9,8 @@ import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -18,25 +20,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a site has set aside, and what its policy still admits.
  *
- * @param hosted the part of {@code used} that is for other origins
+ * @param hosted the parts of {@code used} that are for other origins
  * @param endingForwarding the part of {@code used} that the returns in progress will free
  */
-record SiteLoad(Site site, Resources capacity, Resources used, Resources hosted, Resources endingForwarding) {
+record SiteLoad(
+        Site site, Resources capacity, Resources used, Map<String, Resources> hosted, Resources endingForwarding) {
     /** Absorbs the binary rounding of a decimal fraction. */
     private static final double TOLERANCE = 1e-6;
 
     SiteLoad(Site site) {
-        this(site, site.sumCapacity(), Resources.ZERO, Resources.ZERO, Resources.ZERO);
+        this(site, site.sumCapacity(), Resources.ZERO, Map.of(), Resources.ZERO);
     }
 
     /** {@code amount} is negative for a release. */
     SiteLoad plus(@Nullable String origin, Resources amount) {
-        return new SiteLoad(
-                site,
-                capacity,
-                used.plus(amount),
-                origin == null || origin.equals(site.id()) ? hosted : hosted.plus(amount),
-                endingForwarding);
+        Map<String, Resources> nextHosted = new HashMap<>(hosted);
+        if (origin != null && !origin.equals(site.id())) {
+            nextHosted.merge(origin, amount, Resources::plus);
+        }
+        return new SiteLoad(site, capacity, used.plus(amount), nextHosted, endingForwarding);
     }
 
     SiteLoad withReturningTasks(Collection<Submit> tasks) {
@@ -67,7 +69,15 @@ record SiteLoad(Site site, Resources capacity, Resources used, Resources hosted,
                 && exceedsFraction(used, demand, 1 - requireNonNull(policy.reservedFraction()))) {
             return Rule.RESERVE_USED;
         }
-        if (!task.site().equals(site.id()) && exceedsFraction(hosted, demand, policy.hostingFraction())) {
+        if (!task.site().equals(site.id())
+                && (exceedsFraction(
+                                hosted.values().stream().reduce(Resources.ZERO, Resources::plus),
+                                demand,
+                                policy.hostingFraction())
+                        || exceedsFraction(
+                                hosted.getOrDefault(task.site(), Resources.ZERO),
+                                demand,
+                                policy.findOriginFraction(task.site())))) {
             return Rule.HOSTING_CAP_EXCEEDED;
         }
         boolean overHigh = Move.isBackground(cause) && exceedsFraction(used, demand, policy.highWatermark());

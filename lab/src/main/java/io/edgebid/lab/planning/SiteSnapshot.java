@@ -44,6 +44,7 @@ public record SiteSnapshot(SiteStatus status, MachineListing machines, PeerListi
                         Math.toIntExact(status.capacity().uplinkMbps()),
                         groups)
                 .withPolicy(Json.parse(Json.toBytes(status.policy()), SitePolicy.class, "policy of site " + status.id())
+                        .withOriginLimits(null, status.originFractions())
                         .withOnOriginUnreachable(
                                 status.onOriginUnreachable() == OnOriginUnreachable.RETURN
                                         ? SitePolicy.OnOriginUnreachable.RETURN

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -92,7 +93,9 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable Double returnsPerSecond,
             SitePolicy.@Nullable OnOriginUnreachable onOriginUnreachable,
             @Nullable Double cacheFraction,
-            @Nullable List<ModelHint> warmModels) {
+            @Nullable List<ModelHint> warmModels,
+            @Nullable List<String> servedOrigins,
+            @Nullable Map<String, Double> originFractions) {
         // A site id becomes a file name in the run record.
         private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
 
@@ -123,7 +126,9 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     null,
                     onOriginUnreachable,
                     cacheFraction,
-                    warmModels);
+                    warmModels,
+                    servedOrigins,
+                    originFractions);
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -154,7 +159,9 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     policy.returnsPerSecond(),
                     policy.onOriginUnreachable(),
                     policy.cacheFraction(),
-                    policy.warmModels());
+                    policy.warmModels(),
+                    policy.servedOrigins(),
+                    policy.originFractions());
         }
 
         public CitySite withPolicy(SitePolicy policy) {
@@ -173,7 +180,9 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     null,
                     onOriginUnreachable,
                     cacheFraction,
-                    warmModels);
+                    warmModels,
+                    servedOrigins,
+                    originFractions);
         }
 
         public Site toSite(int processCount) {

@@ -282,7 +282,7 @@ public final class CityFixture {
         return new FrameCapture(condition, false);
     }
 
-    private ClientReply callSite(String site, ClientRequest.Builder request) {
+    public ClientReply callSite(String site, ClientRequest.Builder request) {
         return awaitSuccess(startRequest(site, request));
     }
 

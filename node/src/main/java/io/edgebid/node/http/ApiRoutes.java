@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import io.edgebid.api.ApiLimits;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.RecoveryAnswer;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Defines each route of the API as a call on the node. */
@@ -70,6 +72,7 @@ final class ApiRoutes {
     private void addSiteRoutes() {
         router.addLeaderRoute(GET, "/v1/site", (_, call) -> call.setGetSite(true));
         router.addLeaderRoute(GET, "/v1/holds", (_, call) -> call.setListHolds(true));
+        router.addLeaderRoute(GET, "/v1/guests", ApiRoutes::setGuestQuery);
         router.addLeaderRoute(GET, "/v1/machines", (_, call) -> call.setListMachines(true));
         router.addLeaderRoute(GET, "/v1/peers", (_, call) -> call.setListPeers(true));
         router.addLeaderRoute(DELETE, "/v1/sites/{id}", (request, call) -> call.setRemoveSiteId(request.parseId()));
@@ -94,6 +97,14 @@ final class ApiRoutes {
     private void addHealthRoutes() {
         router.addRoute(GET, "/livez", new Route(null, 0, (_, responder) -> readHealth(responder::sendJson)));
         router.addRoute(GET, "/readyz", new Route(null, 0, (_, responder) -> sendReadiness(responder)));
+    }
+
+    private static void setGuestQuery(ApiRequest request, ClientRequest.Builder call) {
+        Map<String, String> query = request.parseQuery(List.of("after", "limit"));
+        String limit = query.get("limit");
+        call.getListGuestsBuilder()
+                .setAfterId(query.getOrDefault("after", ""))
+                .setLimit(limit == null ? 0 : ApiRequest.parseInteger("limit", limit, 1, ApiLimits.MAX_PAGE_SIZE));
     }
 
     /** Only the leader knows whether a key repeats a submission of an earlier release, which accepted any id. */

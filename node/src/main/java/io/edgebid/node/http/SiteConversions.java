@@ -1,11 +1,14 @@
 package io.edgebid.node.http;
 
 import io.edgebid.api.DrainStatus;
+import io.edgebid.api.GuestListing;
 import io.edgebid.api.HoldListing;
 import io.edgebid.api.MachineListing;
 import io.edgebid.api.PeerListing;
 import io.edgebid.api.SiteStatus;
 import io.edgebid.core.proto.DrainView;
+import io.edgebid.core.proto.GuestPage;
+import io.edgebid.core.proto.GuestView;
 import io.edgebid.core.proto.HoldList;
 import io.edgebid.core.proto.HoldView;
 import io.edgebid.core.proto.MachineList;
@@ -45,7 +48,32 @@ public final class SiteConversions {
                 List.copyOf(site.getDrainState().getMachinesList()),
                 ApiConversions.emptyToNull(site.getDistrict()),
                 new TreeMap<>(site.getPolicyMap()),
+                site.getOriginFractionsCount() == 0 ? null : new TreeMap<>(site.getOriginFractionsMap()),
                 ApiConversions.toOnOriginUnreachable(site.getOriginLeaseRequired()));
+    }
+
+    static GuestListing toGuestListing(GuestPage page) {
+        List<GuestListing.Guest> guests =
+                page.getTasksList().stream().map(SiteConversions::toGuest).toList();
+        return new GuestListing(
+                guests,
+                page.getTruncated() && !guests.isEmpty()
+                        ? guests.getLast().origin() + "/" + guests.getLast().task()
+                        : null);
+    }
+
+    private static GuestListing.Guest toGuest(GuestView guest) {
+        TaskSpec spec = guest.getSpec();
+        return new GuestListing.Guest(
+                guest.getOrigin(),
+                spec.getId(),
+                spec.getModel(),
+                spec.getPriority(),
+                guest.getMachine(),
+                spec.getAcceleratorSlots(),
+                spec.getMemoryMib(),
+                spec.getUplinkMbps(),
+                guest.getRunning());
     }
 
     static HoldListing toHoldListing(HoldList holds) {

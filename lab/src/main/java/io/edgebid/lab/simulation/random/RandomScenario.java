@@ -19,6 +19,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -134,7 +135,12 @@ final class RandomScenario {
                         (double) random.nextInt(1, MAX_COOLDOWN_S + 1),
                         drawElement(random, List.of(2.0, 10.0, 100.0)))
                 .withOnOriginUnreachable(
-                        drawFeature(Feature.ORIGIN_LEASES, 0.5) ? SitePolicy.OnOriginUnreachable.RETURN : null);
+                        drawFeature(Feature.ORIGIN_LEASES, 0.5) ? SitePolicy.OnOriginUnreachable.RETURN : null)
+                .withOriginLimits(
+                        drawFeature(Feature.HOSTING_CAPS, 0.1) ? List.of("a", "b") : null,
+                        drawFeature(Feature.HOSTING_CAPS, 0.3)
+                                ? Map.of(SitePolicy.ANY_ORIGIN, random.nextInt(1, 5) / 10.0)
+                                : null);
     }
 
     private void addPreload(CitySite site) {
