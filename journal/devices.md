@@ -32,6 +32,12 @@ followers must compute the same totals and do not hear the workers' reports.
 
 A task keeps its devices for its first execution whenever they still fit, even if one was quarantined meanwhile, because it may be prepared there.
 
+## Checking
+
+Every fifth random seed lists devices, and the checker replays them from the ledger lines with code of its own. Its first version failed one seed wrongly: a task
+that gives up uplink for forwarding gets a new reservation on its old devices, which a changed list no longer had. It now lets a task keep what it
+had within one log entry, as it does for a lowered capacity.
+
 ## Left as it is
 
 - Load reports do not know weights. A site whose memory fits the task but not its server is asked, and declines.

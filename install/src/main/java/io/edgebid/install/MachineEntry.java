@@ -1,6 +1,7 @@
 package io.edgebid.install;
 
 import static io.edgebid.api.ApiLimits.checkRange;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.Hosts;
@@ -57,12 +58,14 @@ public record MachineEntry(
         if (name == null) {
             return MachineType.NONE;
         }
-        MachineType found = types.get(name);
-        if (found == null) {
+        List<String> matches = types.containsKey(name)
+                ? List.of(name)
+                : types.keySet().stream().filter(name::equalsIgnoreCase).toList();
+        if (matches.size() != 1) {
             throw new IllegalArgumentException(
                     field + " must be one of the machine_types " + types.keySet() + ", got " + Json.toText(name));
         }
-        return found;
+        return requireNonNull(types.get(matches.getFirst()));
     }
 
     int countMachines() {

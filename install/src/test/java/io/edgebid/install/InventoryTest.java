@@ -119,7 +119,7 @@ class InventoryTest {
 
     @Test
     void machinesInheritFromTheirTypeTheirSiteAndTheDefaults() throws IOException {
-        Inventory inventory = readInventory("city.yaml", TYPED_TEXT);
+        Inventory inventory = readInventory("city.yaml", TYPED_TEXT.replace("type: small", "type: Small"));
 
         assertThat(inventory.listMembers())
                 .map(member -> "%s %s %d %d %d %d"

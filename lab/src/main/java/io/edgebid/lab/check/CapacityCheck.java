@@ -11,6 +11,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.LedgerLine;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +97,15 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
                 reportViolation(Rule.INVALID_LEDGER_CHANGE, line, "has " + amount + " on machine " + line.machine());
                 return;
             }
-            saveEarlierRoom(line);
             LedgerLine previous = lastLineById.put(line.id(), line);
+            checkDevices(previous, line);
+            saveEarlierRoom(line);
             if (!isValidTransition(previous, line)) {
                 reportViolation(
                         Rule.INVALID_LEDGER_CHANGE,
                         line,
                         "follows " + (previous == null ? "no hold or commit" : previous.event()));
             }
-            checkDevices(previous, line);
             if (previous != null && previous.event() != CapacityChange.Kind.RELEASE) {
                 usage.release(previous.machine(), Reservation.getResources(previous));
                 if (line.event() == CapacityChange.Kind.RELEASE && !amount.equals(Reservation.getResources(previous))) {
@@ -133,7 +134,7 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
             }
             DeviceLoad load = usage.getDeviceLoad(line.machine());
             if (previous == null) {
-                if (!load.canTake(line.listDevices(), line.acceleratorSlots())) {
+                if (!keepsDevices(line) && !load.canTake(line.listDevices(), line.acceleratorSlots())) {
                     reportViolation(
                             Rule.OVERCOMMIT,
                             line,
@@ -146,6 +147,16 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
             } else if (line.event() == CapacityChange.Kind.RELEASE) {
                 load.addSlots(line.listDevices(), -line.acceleratorSlots());
             }
+        }
+
+        /** A running task whose uplink changes gets a new reservation, on devices that may no longer be declared. */
+        private boolean keepsDevices(LedgerLine line) {
+            return lastLine != null
+                    && lastLine.event() == CapacityChange.Kind.RELEASE
+                    && Reservation.isSameTaskAndEntry(lastLine, line)
+                    && Objects.equals(lastLine.machine(), line.machine())
+                    && lastLine.listDevices().equals(line.listDevices())
+                    && lastLine.acceleratorSlots() == line.acceleratorSlots();
         }
 
         private void saveEarlierRoom(LedgerLine line) {

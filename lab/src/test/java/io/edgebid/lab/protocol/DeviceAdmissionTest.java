@@ -170,6 +170,26 @@ class DeviceAdmissionTest {
     }
 
     @Test
+    void claimKeepsFreedSlotsUntilOneDeviceHasEnough() {
+        city = CityFixture.builder()
+                .addSite(createSite(2, createDevices(2, 2, 2)))
+                .startCity();
+        IntStream.range(0, 6).forEach(index -> city.submitPinnedTask("a", createTask("small-" + index), MACHINE));
+        city.submitPinnedTask("a", createTask("pair").setAcceleratorSlots(2).setPriority(9), MACHINE + 1);
+        city.getNode("a", MACHINE + 1).kill();
+        city.advanceMillis(6000);
+
+        List.of("small-0", "small-2", "small-4").forEach(id -> city.cancelTask("a", id));
+        assertThat(submit("late", 1).getCandidates(0).getReason()).isEqualTo(DeclineReason.DECLINE_REASON_CLAIMED);
+
+        city.cancelTask("a", "small-3");
+        city.advanceMillis(1000);
+        assertThat(city.getTask("a", "pair").getDeviceIdsList()).containsExactly("gpu-1");
+        city.advanceMillis(3000);
+        assertThat(place("late", 1)).containsExactly("gpu-0");
+    }
+
+    @Test
     void failingDeviceIsAvoidedAndThenQuarantinedAsAWhole() {
         startCity(4, 8);
         city.getNode("a", MACHINE)
