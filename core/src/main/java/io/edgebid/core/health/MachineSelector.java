@@ -13,6 +13,7 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.ReservationOrBuilder;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -44,13 +45,13 @@ public final class MachineSelector {
      * Only as a last resort does a task get a machine on which it has failed, and after that, if it runs nowhere, what
      * is quarantined.
      */
-    public Admission selectMachine(AnnouncementOrBuilder terms, IntPredicate isEligible) {
+    public Admission selectMachine(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
         IntPredicate fits = machine ->
                 isEligible.test(machine) && workers.canStart(machine, spec) && devices.fitsMachine(machine, spec);
         IntPredicate canStart = machine -> fits.test(machine) && !workers.isAtExecutionLimit(machine);
-        Admission any = admitSoonest(spec, canStart);
+        Admission any = admitBest(origin, terms, canStart);
         if (any instanceof Admission.Declined(DeclineReason reason)) {
             return new Admission.Declined(
                     reason != DeclineReason.DECLINE_REASON_HELD
@@ -63,7 +64,7 @@ public final class MachineSelector {
             return any;
         }
         IntPredicate isHealthy = canStart.and(machine -> hasHealthyRoom(machine, spec));
-        if (admitSoonest(spec, isHealthy.and(machine -> !hasFailedOn(machine, terms)))
+        if (admitBest(origin, terms, isHealthy.and(machine -> !hasFailedOn(machine, terms)))
                 instanceof Admission.Admitted preferred) {
             return preferred;
         }
@@ -116,6 +117,27 @@ public final class MachineSelector {
 
     private boolean canTakeTasks(int machine, TaskSpec spec) {
         return workers.canStart(machine, spec) && !capacity.isDraining(machine) && !isAtTaskLimit(machine);
+    }
+
+    /**
+     * Returns and recoveries come in groups, which the best fit would put on one machine, for one crash to stop them all
+     * again. They take the machine with the fewest tasks of their origin among those that serve them as soon.
+     */
+    private Admission admitBest(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
+        TaskSpec spec = terms.getSpec();
+        Admission best = admitSoonest(spec, isEligible);
+        boolean spreads = terms.getCause() == MoveCause.MOVE_CAUSE_RETURN || terms.getCause() == MoveCause.MOVE_CAUSE_RECOVERY;
+        while (spreads && best instanceof Admission.Admitted(int machine)) {
+            int taskCount = capacity.getTaskCount(machine, origin);
+            long loadNanos = models.estimateLoadNanos(machine, spec);
+            IntPredicate isBetter = other -> capacity.getTaskCount(other, origin) < taskCount
+                    && models.estimateLoadNanos(other, spec) <= loadNanos && isEligible.test(other);
+            if (!(capacity.admit(Resources.of(spec), isBetter) instanceof Admission.Admitted better)) {
+                break;
+            }
+            best = better;
+        }
+        return best;
     }
 
     /** Takes the best fit among the machines that have loaded the model, or else among those that will have first. */

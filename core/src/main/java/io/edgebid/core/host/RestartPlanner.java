@@ -92,11 +92,11 @@ final class RestartPlanner {
     }
 
     private Admission selectMachine(ReservationOrBuilder reservation, boolean lastResort) {
-        return selector.selectMachine(
+        return selector.selectMachine(reservation.getOrigin(),
                 Announcement.newBuilder()
                         .setSpec(Checkpoints.describeRequirements(
                                 RelocationHolds.toMachineDemand(reservation), reservation.getCheckpoint()))
-                        .setRunning(true)
+                        .setRunning(true).setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
                 machine -> machine != reservation.getMachine());

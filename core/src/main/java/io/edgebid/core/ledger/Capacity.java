@@ -21,11 +21,14 @@ public final class Capacity {
     /** Bounds the tasks that declare no slots and no memory. */
     static final int MAX_TASKS_PER_MACHINE = 1024;
 
+    private record OriginMachine(String origin, int machine) {}
+
     private final Site site;
     private final Resources total;
     private final Usage committed;
     private final Usage reserved;
     private final Map<Integer, MachineHealth> healthByMachine = new TreeMap<>();
+    private final Map<OriginMachine, Integer> originTaskCounts = new HashMap<>();
     private Resources foreign = Resources.ZERO;
     private DrainState drainState = DrainState.getDefaultInstance();
 
@@ -120,6 +123,11 @@ public final class Capacity {
     /** Counts holds too. */
     public int getTaskCount(int machine) {
         return reserved.taskCounts[machine];
+    }
+
+    /** The same for the tasks of one origin. */
+    public int getTaskCount(int machine, String origin) {
+        return originTaskCounts.getOrDefault(new OriginMachine(origin, machine), 0);
     }
 
     private static boolean hasQuarantine(MachineHealth health) {
@@ -217,6 +225,10 @@ public final class Capacity {
     /** Adds the reservation's resources if {@code sign} is 1, and subtracts them if it is -1. */
     void account(Reservation reservation, CapacityChange.Kind kind, int sign) {
         reserved.account(reservation, sign);
+        if (reservation.getState() != ReservationState.RESERVATION_STATE_FORWARDING) {
+            originTaskCounts.merge(new OriginMachine(reservation.getOrigin(), reservation.getMachine()), sign,
+                    (count, change) -> count + change == 0 ? null : count + change);
+        }
         if (!reservation.getOrigin().equals(site.id())) {
             Resources amount = Resources.of(reservation.getSpec());
             foreign = sign > 0 ? foreign.plus(amount) : foreign.minus(amount);

@@ -49,7 +49,7 @@ public final class CapacityPolicy {
             return new Admission.Declined(restriction);
         }
         IntPredicate isEligible = terms.hasMachine() ? machine -> machine == terms.getMachine() : _ -> true;
-        Admission admission = selector.selectMachine(terms, isEligible);
+        Admission admission = selector.selectMachine(origin, terms, isEligible);
         if (admission instanceof Admission.Declined) {
             return admission;
         }
@@ -64,14 +64,12 @@ public final class CapacityPolicy {
             return new Admission.Declined(held ? DeclineReason.DECLINE_REASON_HELD : quota);
         }
         ResourcesByMachine claimed = claims.sumClaims(spec.getPriority(), cause);
-        return claimed.isEmpty() ? admission : admitBesideClaims(terms, isEligible, claimed);
+        return claimed.isEmpty() ? admission : admitBesideClaims(origin, terms, isEligible, claimed);
     }
 
-    private Admission admitBesideClaims(
-            AnnouncementOrBuilder terms, IntPredicate isEligible, ResourcesByMachine claimed) {
+    private Admission admitBesideClaims(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible, ResourcesByMachine claimed) {
         Resources demand = Resources.of(terms.getSpec());
-        Admission admission = selector.selectMachine(
-                terms,
+        Admission admission = selector.selectMachine(origin, terms,
                 isEligible.and(machine -> demand.withoutUplink().fitsIn(selector.getTaskRoom(machine, claimed))));
         boolean fits = !(admission instanceof Admission.Declined(DeclineReason reason))
                 || Demand.allowsLastResort(reason, terms);

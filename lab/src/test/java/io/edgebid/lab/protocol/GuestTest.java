@@ -2,6 +2,8 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
@@ -81,6 +83,24 @@ class GuestTest extends AbstractProtocolTest {
         city.advanceMillis(20_000);
 
         assertCommittedTaskCount(SPARE, expectedShedCount);
+    }
+
+    @Test
+    void recoveredTasksOfOneOriginSpreadOverEquallyWarmMachines() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSite(HOST, 5, 8).addSite(SPARE, 3, 0).startCity();
+        List<String> taskIds = createIds(TASK, 8);
+        taskIds.forEach(id -> assertPlaced(city.submitTask(ORIGIN, createTask(id)), HOST));
+        int machine = city.getTask(ORIGIN, taskIds.getFirst()).getMachine();
+        assertThat(taskIds).allMatch(id -> city.getTask(ORIGIN, id).getMachine() == machine);
+        city.advanceMillis(60_000);
+
+        city.listNodes(HOST).get(machine).kill();
+        city.advanceMillis(8000);
+
+        assertThat(taskIds.stream().collect(groupingBy(id -> city.getTask(ORIGIN, id).getMachine(), counting())))
+                .doesNotContainKey(machine)
+                .hasSize(4)
+                .allSatisfy((_, taskCount) -> assertThat(taskCount).isEqualTo(2));
     }
 
     private GuestPage listGuests(String afterId) {
