@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,21 @@ public record Inventory(
             checkMachines(siteIndex, sites.get(siteIndex), defaults, types, owners);
         }
         checkDistrictSpellings(sites.stream().map(SiteEntry::district).toList());
+        checkNamedOrigins(sites, policy);
+    }
+
+    /** A misspelled id would shut its site out, or lift its cap. */
+    private static void checkNamedOrigins(List<SiteEntry> sites, @Nullable SitePolicy cityPolicy) {
+        Set<String> siteIds = sites.stream().map(SiteEntry::id).collect(Collectors.toSet());
+        for (SiteEntry site : sites) {
+            for (String origin : site.resolvePolicy(cityPolicy).listNamedOrigins()) {
+                if (!siteIds.contains(origin)) {
+                    throw new IllegalArgumentException("policy of site " + site.id()
+                            + ": served_origins and origin_fractions must name sites of the city, got "
+                            + Json.toText(origin));
+                }
+            }
+        }
     }
 
     public static Inventory read(Path file) {

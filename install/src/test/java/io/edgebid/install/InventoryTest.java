@@ -8,6 +8,7 @@ import io.edgebid.core.model.SitePolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,19 @@ class InventoryTest {
 
         assertThat(readInventory("edited.YML", edited)).isEqualTo(expected);
         assertThat(readInventory("city.json", Json.toText(expected))).isEqualTo(expected);
+    }
+
+    @Test
+    void limitsOnOriginsMustNameSitesOfTheCity() throws IOException {
+        String limited = TEXT.replace("low_watermark: 0.6", "served_origins: [a], origin_fractions: {\"*\": 0.2}");
+        Inventory inventory = readInventory("limited.yaml", limited);
+
+        assertThat(inventory.sites().get(1).resolvePolicy(inventory.policy()).resolveOriginFractions())
+                .isEqualTo(Map.of("*", 0.0, "a", 0.2));
+        assertThatThrownBy(() -> readInventory("origin.yaml", limited.replace("[a]", "[c]")))
+                .hasMessageContaining("got \"c\"");
+        assertThatThrownBy(() -> readInventory("fraction.yaml", limited.replace("\"*\"", "d")))
+                .hasMessageContaining("got \"d\"");
     }
 
     @Test

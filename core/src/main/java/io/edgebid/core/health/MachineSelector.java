@@ -12,8 +12,8 @@ import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
-import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -126,12 +126,14 @@ public final class MachineSelector {
     private Admission admitBest(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Admission best = admitSoonest(spec, isEligible);
-        boolean spreads = terms.getCause() == MoveCause.MOVE_CAUSE_RETURN || terms.getCause() == MoveCause.MOVE_CAUSE_RECOVERY;
+        boolean spreads =
+                terms.getCause() == MoveCause.MOVE_CAUSE_RETURN || terms.getCause() == MoveCause.MOVE_CAUSE_RECOVERY;
         while (spreads && best instanceof Admission.Admitted(int machine)) {
             int taskCount = capacity.getTaskCount(machine, origin);
             long loadNanos = models.estimateLoadNanos(machine, spec);
             IntPredicate isBetter = other -> capacity.getTaskCount(other, origin) < taskCount
-                    && models.estimateLoadNanos(other, spec) <= loadNanos && isEligible.test(other);
+                    && models.estimateLoadNanos(other, spec) <= loadNanos
+                    && isEligible.test(other);
             if (!(capacity.admit(Resources.of(spec), isBetter) instanceof Admission.Admitted better)) {
                 break;
             }

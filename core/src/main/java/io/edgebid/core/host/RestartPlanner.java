@@ -92,11 +92,13 @@ final class RestartPlanner {
     }
 
     private Admission selectMachine(ReservationOrBuilder reservation, boolean lastResort) {
-        return selector.selectMachine(reservation.getOrigin(),
+        return selector.selectMachine(
+                reservation.getOrigin(),
                 Announcement.newBuilder()
                         .setSpec(Checkpoints.describeRequirements(
                                 RelocationHolds.toMachineDemand(reservation), reservation.getCheckpoint()))
-                        .setRunning(true).setCause(MoveCause.MOVE_CAUSE_RECOVERY)
+                        .setRunning(true)
+                        .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
                 machine -> machine != reservation.getMachine());

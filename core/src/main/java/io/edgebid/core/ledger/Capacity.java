@@ -226,7 +226,9 @@ public final class Capacity {
     void account(Reservation reservation, CapacityChange.Kind kind, int sign) {
         reserved.account(reservation, sign);
         if (reservation.getState() != ReservationState.RESERVATION_STATE_FORWARDING) {
-            originTaskCounts.merge(new OriginMachine(reservation.getOrigin(), reservation.getMachine()), sign,
+            originTaskCounts.merge(
+                    new OriginMachine(reservation.getOrigin(), reservation.getMachine()),
+                    sign,
                     (count, change) -> count + change == 0 ? null : count + change);
         }
         if (!reservation.getOrigin().equals(site.id())) {

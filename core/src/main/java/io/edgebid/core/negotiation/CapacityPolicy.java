@@ -67,9 +67,12 @@ public final class CapacityPolicy {
         return claimed.isEmpty() ? admission : admitBesideClaims(origin, terms, isEligible, claimed);
     }
 
-    private Admission admitBesideClaims(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible, ResourcesByMachine claimed) {
+    private Admission admitBesideClaims(
+            String origin, AnnouncementOrBuilder terms, IntPredicate isEligible, ResourcesByMachine claimed) {
         Resources demand = Resources.of(terms.getSpec());
-        Admission admission = selector.selectMachine(origin, terms,
+        Admission admission = selector.selectMachine(
+                origin,
+                terms,
                 isEligible.and(machine -> demand.withoutUplink().fitsIn(selector.getTaskRoom(machine, claimed))));
         boolean fits = !(admission instanceof Admission.Declined(DeclineReason reason))
                 || Demand.allowsLastResort(reason, terms);

@@ -133,9 +133,11 @@ class DeviceAdmissionTest {
         city = CityFixture.builder().addSite(createSite(3, createDevices(2, 2))).startCity();
         city.submitPinnedTask("a", createTask("moved").setAcceleratorSlots(2), MACHINE);
         city.submitPinnedTask("a", createTask("resident"), MACHINE + 1);
+        city.sendDrainRequest("a", DrainRequest.newBuilder().setDraining(true).setMachine(MACHINE + 2));
 
         city.sendDrainRequest("a", DrainRequest.newBuilder().setDraining(true).setMachine(MACHINE));
         city.runUntil(() -> city.listExecutions("moved").size() == 2, 20_000);
+        city.sendDrainRequest("a", DrainRequest.newBuilder().setDraining(false).setMachine(MACHINE + 2));
         city.advanceMillis(500);
         assertThat(city.getTask("a", "moved").getDeviceIdsList()).containsExactly("gpu-1");
 

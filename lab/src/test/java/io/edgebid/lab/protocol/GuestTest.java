@@ -87,7 +87,11 @@ class GuestTest extends AbstractProtocolTest {
 
     @Test
     void recoveredTasksOfOneOriginSpreadOverEquallyWarmMachines() {
-        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSite(HOST, 5, 8).addSite(SPARE, 3, 0).startCity();
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(HOST, 5, 8)
+                .addSite(SPARE, 3, 0)
+                .startCity();
         List<String> taskIds = createIds(TASK, 8);
         taskIds.forEach(id -> assertPlaced(city.submitTask(ORIGIN, createTask(id)), HOST));
         int machine = city.getTask(ORIGIN, taskIds.getFirst()).getMachine();
@@ -97,7 +101,8 @@ class GuestTest extends AbstractProtocolTest {
         city.listNodes(HOST).get(machine).kill();
         city.advanceMillis(8000);
 
-        assertThat(taskIds.stream().collect(groupingBy(id -> city.getTask(ORIGIN, id).getMachine(), counting())))
+        assertThat(taskIds.stream()
+                        .collect(groupingBy(id -> city.getTask(ORIGIN, id).getMachine(), counting())))
                 .doesNotContainKey(machine)
                 .hasSize(4)
                 .allSatisfy((_, taskCount) -> assertThat(taskCount).isEqualTo(2));
