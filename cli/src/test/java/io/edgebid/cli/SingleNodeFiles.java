@@ -57,8 +57,7 @@ final class SingleNodeFiles {
                             apiAddress,
                             "../record",
                             null,
-                            null,
-                            executor));
+                            null, null, executor));
             return apiAddress;
         }
     }

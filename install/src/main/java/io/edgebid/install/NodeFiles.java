@@ -64,6 +64,7 @@ public record NodeFiles(Path nodeDirectory, Path sharedDirectory) {
                 options.recordDirectory(),
                 options.emulation(),
                 options.negotiation(),
+                /* shutdownTimeoutS= */ null,
                 options.processExecutor());
         // Private, since the environment of a model may hold a secret.
         SecretFiles.writeSecret(nodeDirectory.resolve(CONFIG_FILE_NAME), Json.toPrettyText(config) + "\n");

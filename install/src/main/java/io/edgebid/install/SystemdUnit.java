@@ -1,9 +1,13 @@
 package io.edgebid.install;
 
+import io.edgebid.node.config.ShutdownTimeouts;
 import io.edgebid.node.config.UnitFile;
 
 /** The service that runs one machine. */
 final class SystemdUnit {
+    /** For the exit of a JVM whose own shutdown has timed out. */
+    private static final int EXIT_MARGIN_SECONDS = 10;
+
     private SystemdUnit() {}
 
     static String formatUnit(Inventory.Member member) {
@@ -36,10 +40,10 @@ final class SystemdUnit {
                 WatchdogSignal=SIGKILL
                 Restart=always
                 RestartSec=2
-                # Only the node gets SIGTERM: it stops its tasks and saves their checkpoints.
+                # Only the node gets SIGTERM: it moves its tasks away, or stops them and saves their checkpoints.
                 KillMode=mixed
-                # The node ends its own stop within stop_timeout_ms, at most 300 s, plus 30 s.
-                TimeoutStopSec=340
+                # Above the longest shutdown_timeout_s, by which the node ends its own stop.
+                TimeoutStopSec=%6$d
                 SuccessExitStatus=143
                 # A task that the kernel kills for memory must not stop the service. Tasks raise their own score.
                 OOMPolicy=continue
@@ -58,6 +62,7 @@ final class SystemdUnit {
                         member.getInstallDirectory(),
                         member.getConfigDirectory().resolve(NodeFiles.CONFIG_FILE_NAME),
                         member.getDataDirectory(),
-                        member.getUser()));
+                        member.getUser(),
+                        ShutdownTimeouts.MAX_SECONDS + EXIT_MARGIN_SECONDS));
     }
 }

@@ -34,6 +34,7 @@ import io.edgebid.core.peer.Prober;
 import io.edgebid.core.policy.ClaimSender;
 import io.edgebid.core.policy.Departures;
 import io.edgebid.core.policy.Drainer;
+import io.edgebid.core.policy.Evacuator;
 import io.edgebid.core.policy.Evictions;
 import io.edgebid.core.policy.MovePlanner;
 import io.edgebid.core.policy.ReturnPlanner;
@@ -79,6 +80,7 @@ final class Components {
     final ReturnPlanner returns;
     final Departures departures;
     final Drainer drainer;
+    final Evacuator evacuator;
 
     Components(
             LeaderContext context,
@@ -126,5 +128,6 @@ final class Components {
         returns = new ReturnPlanner(context, capacity, shedding, moves, planner);
         departures = new Departures(context);
         drainer = new Drainer(context, evictions, supervisor, departures, quarantines);
+        evacuator = new Evacuator(context, workers, evictions, drainer);
     }
 }

@@ -229,6 +229,7 @@ public final class SiteController {
         endTransaction();
         components.planner.tick(this::endTransaction);
         components.evictions.tick();
+        components.evacuator.tick(this::endTransaction);
         components.drainer.tick(this::endTransaction);
         components.shedder.tick(this::endTransaction);
         components.returns.tick(this::endTransaction);

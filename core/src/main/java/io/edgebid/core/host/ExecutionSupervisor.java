@@ -55,6 +55,7 @@ public final class ExecutionSupervisor {
     private final PreparationTable preparations;
     private final CheckpointRequests checkpoints;
     private final ExecutionRecorder recorder;
+    private final Relocator relocator;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
 
@@ -84,6 +85,11 @@ public final class ExecutionSupervisor {
 
         this.recorder = new ExecutionRecorder(
                 context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
+        this.relocator = new Relocator(
+                context, workers, selector, restarts, executions, relocations, preparations, checkpoints, running -> {
+                    instructWorker(running);
+                    reportStatus(running);
+                });
     }
 
     /** Resumes the previous leader's work. Other origins get their statuses with the next lease renewal. */
@@ -186,6 +192,7 @@ public final class ExecutionSupervisor {
         workers.tick();
         recoverLapsedMachines();
         preparations.tick();
+        relocator.tick();
         reporter.tick(executions.getStartedCount() + retryDueNanos.size());
         int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
@@ -203,34 +210,37 @@ public final class ExecutionSupervisor {
     }
 
     /**
-     * Moves a confirmed task to another machine of this site: holds capacity there, stops the task, and restarts it from
-     * its checkpoint under a higher token. Returns false, and changes nothing, if the task is in another state or no
-     * other machine fits. A call during the move returns true. After a failover the task may restart where it was.
+     * Moves a confirmed task off a machine that is draining or shutting down, to another of this site, where it continues
+     * under a higher token. Returns false, and changes nothing, if the task is in another state or no other machine fits.
+     * A call during the move returns true.
      */
     public boolean relocate(Reservation reservation) {
-        if (relocations.isHolding(reservation)) {
+        if (isRelocating(reservation)) {
             return true;
         }
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
-                || Checkpoints.isTooLarge(reservation.getCheckpointError())
-                || !(restarts.admitElsewhere(reservation) instanceof Admission.Admitted(int machine))) {
+                || Checkpoints.isTooLarge(reservation.getCheckpointError())) {
             return false;
         }
-        if (reservation.getExecutionId() == 0) {
+        if (reservation.getExecutionId() != 0) {
+            return relocator.startMove(reservation);
+        }
+        if (restarts.admitElsewhere(reservation, _ -> true) instanceof Admission.Admitted(int machine)) {
             update(restarts.assignMachine(
                     reservation.toBuilder().setId(context.generateId()), machine, reservation.getFailures()));
-        } else {
-            relocations.createHold(
-                    reservation, hold -> restarts.assignMachine(hold, machine, reservation.getFailures()));
-            instructWorker(reservation);
-            reportStatus(reservation);
+            return true;
         }
-        return true;
+        return false;
+    }
+
+    /** Returns whether the task has capacity on another machine, for which it is being prepared or stopped. */
+    public boolean isRelocating(Reservation reservation) {
+        return relocations.findHold(reservation) != null;
     }
 
     /** Returns whether the task's execution is being stopped for a move. */
     public boolean isStopping(Reservation reservation) {
-        return executions.isSuspending(reservation) || relocations.isHolding(reservation);
+        return executions.isSuspending(reservation) || relocations.isStopping(reservation);
     }
 
     /** Lists the tasks that are stopping because their origins move them. */
@@ -258,6 +268,8 @@ public final class ExecutionSupervisor {
     private void handlePreparationResult(Reservation reservation) {
         if (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED) {
             reportStatus(reservation);
+        } else {
+            relocator.handlePreparationResult(reservation);
         }
     }
 

@@ -144,7 +144,7 @@ final class PreparationTable {
         for (Entry entry : List.copyOf(entriesByHoldId.values())) {
             if (!isNeeded(entry)) {
                 removeEntry(entry);
-            } else if (workers.isAbsent(entry.machine) || workers.isShuttingDown(entry.machine)) {
+            } else if (workers.isAbsent(entry.machine) || workers.isLeaving(entry.machine)) {
                 setStatus(
                         entry,
                         entry.status.toBuilder()

@@ -20,6 +20,7 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Decides where and when a confirmed task without an execution gets its next one. */
 final class RestartPlanner {
@@ -56,7 +57,7 @@ final class RestartPlanner {
                 && (!workers.isAvailable(reservation.getMachine())
                         || selector.getDevices().reassignDevices(reservation));
         if (!fits || !workers.isAvailable(reservation.getMachine())) {
-            fits |= changeMachine(reservation, admitElsewhere(reservation));
+            fits |= changeMachine(reservation, admitElsewhere(reservation, _ -> true));
         } else if (!backoff.isWaiting(reservation) && shouldLeave(reservation)) {
             // The move follows the backoff, so moving never makes a task restart sooner.
             leaveMachine(reservation);
@@ -64,7 +65,7 @@ final class RestartPlanner {
         if (!fits
                 || workers.isDead(reservation.getMachine())
                 // Its lease lasts until its slowest task has stopped.
-                || workers.isShuttingDown(reservation.getMachine())
+                || workers.isLeaving(reservation.getMachine())
                 || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
             reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
         } else if (workers.isAvailable(reservation.getMachine())
@@ -82,8 +83,8 @@ final class RestartPlanner {
     }
 
     /** Finds room on another machine of this site that is not quarantined. */
-    Admission admitElsewhere(ReservationOrBuilder reservation) {
-        return selectMachine(reservation, /* lastResort= */ true);
+    Admission admitElsewhere(ReservationOrBuilder reservation, IntPredicate isEligible) {
+        return selectMachine(reservation, isEligible, /* lastResort= */ true);
     }
 
     /** Puts the task, or a hold for it, on the machine that {@link #admitElsewhere} has found. */
@@ -91,7 +92,7 @@ final class RestartPlanner {
         return selector.getDevices().assignMachine(reservation, machine, failures);
     }
 
-    private Admission selectMachine(ReservationOrBuilder reservation, boolean lastResort) {
+    private Admission selectMachine(ReservationOrBuilder reservation, IntPredicate isEligible, boolean lastResort) {
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()
@@ -101,7 +102,7 @@ final class RestartPlanner {
                         .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
-                machine -> machine != reservation.getMachine());
+                isEligible.and(machine -> machine != reservation.getMachine()));
     }
 
     private boolean shouldLeave(ReservationOrBuilder reservation) {
@@ -121,7 +122,8 @@ final class RestartPlanner {
         boolean evicted = evictedHoldIds.contains(holdId);
         boolean prefersThisSite =
                 evicted || !FailureHistories.suspectsSite(reservation.getFailures(), context.getSiteId());
-        if ((prefersThisSite && changeMachine(reservation, selectMachine(reservation, /* lastResort= */ false)))
+        if ((prefersThisSite
+                        && changeMachine(reservation, selectMachine(reservation, _ -> true, /* lastResort= */ false)))
                 || evicted) {
             return;
         }

@@ -166,7 +166,7 @@ final class StatusReporter {
         if (absentMachines.contains(reservation.getMachine()) || workers.isShuttingDown(reservation.getMachine())) {
             return describeLostMachine(context, reservation.getMachine());
         }
-        if (executions.isSuspending(reservation) || relocations.isHolding(reservation)) {
+        if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
             return "it is stopping in order to move";
         }
         if (started || executions.isInherited(reservation)) {

@@ -163,6 +163,7 @@ public final class WorkerCommands {
         context.requireLeadership();
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
         command.setLeaseStartNanos(session.reportSentNanos)
+                .setEvacuationContinues(session.awaitsEvacuation())
                 .setBlobsAccepted(context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION));
         for (LeaseId lease : session.siteLeases) {
             long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);

@@ -1,5 +1,7 @@
 package io.edgebid.core.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Machine;
@@ -60,7 +62,7 @@ public final class WorkerLeases {
         if (session == null) {
             return false;
         }
-        boolean wasAvailable = isAvailable(session);
+        boolean wasResponsive = isResponsive(session);
         // The order expires, or one wrong clock reading would hide every later report.
         if (report.getIncarnation() != session.incarnation
                 || report.getSentNanos() >= session.reportSentNanos
@@ -75,7 +77,7 @@ public final class WorkerLeases {
         session.registered = record != null && record.getIncarnation() == session.incarnation;
         if (record == null) {
             register(session);
-        } else if (!wasAvailable) {
+        } else if (!wasResponsive) {
             renew(session);
         } else if (report.getHeartbeat()) {
             session.renewalDue = true;
@@ -282,7 +284,8 @@ public final class WorkerLeases {
 
     /** Returns whether the machine has had time to answer this leader and has not. */
     public boolean isSilent(int machine) {
-        return !isAvailable(machine) && context.getObservedAge(Timing.NEVER) > FIRST_REPORT_TIMEOUT;
+        return !isResponsive(sessionsByMachine.get(machine))
+                && context.getObservedAge(Timing.NEVER) > FIRST_REPORT_TIMEOUT;
     }
 
     /** Returns whether the machine's tasks may have stopped. An instruction that is merely overdue is no evidence of that. */
@@ -290,13 +293,40 @@ public final class WorkerLeases {
         return isSilent(machine) && !isPresent(sessionsByMachine.get(machine));
     }
 
+    /** Returns whether the machine is stopping its tasks in order to shut down. */
     public boolean isShuttingDown(int machine) {
         return sessionsByMachine.get(machine).shuttingDown;
     }
 
+    /** Returns whether the machine's node has got SIGTERM. Its tasks may still be running. */
+    public boolean isLeaving(int machine) {
+        return sessionsByMachine.get(machine).isLeaving();
+    }
+
+    /** Lists the nodes that keep running their tasks until this leader has moved them. */
+    public List<Integer> listEvacuatingNodes() {
+        return sessionsByNode.values().stream()
+                .filter(WorkerSession::awaitsEvacuation)
+                .map(session -> session.node)
+                .toList();
+    }
+
+    /** Tells the node to stop the tasks that it still has. */
+    public void endEvacuation(int node) {
+        WorkerSession session = requireNonNull(sessionsByNode.get(node));
+        session.evacuationEnded = true;
+        renew(session);
+    }
+
+    /** Returns whether the site has a live node that has not got SIGTERM. */
+    public boolean isAnyRemaining() {
+        return sessionsByNode.values().stream()
+                .anyMatch(session -> !session.isLeaving() && !isAbsent(session.machines.getFirst()));
+    }
+
     /** Returns whether a worker is shutting down, and has not yet handed over its tasks. */
     public boolean isAnyStopping() {
-        return sessionsByNode.values().stream().anyMatch(session -> session.shuttingDown && session.registered);
+        return sessionsByNode.values().stream().anyMatch(session -> session.isLeaving() && session.registered);
     }
 
     /** Returns whether no process holds the lease of the machine's node. */
@@ -328,6 +358,10 @@ public final class WorkerLeases {
     }
 
     private boolean isAvailable(WorkerSession session) {
+        return isResponsive(session) && !session.evacuating;
+    }
+
+    private boolean isResponsive(WorkerSession session) {
         return isPresent(session)
                 && (session.unansweredSinceNanos == Timing.NEVER
                         || context.getAge(session.unansweredSinceNanos) < INSTRUCTION_TIMEOUT);

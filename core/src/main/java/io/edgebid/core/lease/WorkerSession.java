@@ -22,6 +22,10 @@ final class WorkerSession {
     long incarnation;
     boolean registered;
     boolean disconnected;
+    boolean evacuating;
+    /** This leader has told the worker to stop its remaining tasks. */
+    boolean evacuationEnded;
+
     boolean shuttingDown;
     boolean released;
     boolean runsProcesses;
@@ -44,6 +48,14 @@ final class WorkerSession {
         this.grantNanos = grantNanos;
     }
 
+    boolean isLeaving() {
+        return evacuating || shuttingDown;
+    }
+
+    boolean awaitsEvacuation() {
+        return registered && evacuating && !evacuationEnded;
+    }
+
     boolean supportsModel(TaskSpec spec) {
         if (!runsProcesses && spec.getProcessRequired()) {
             return reportReceiptNanos == Timing.NEVER;
@@ -54,6 +66,8 @@ final class WorkerSession {
     void recordReport(WorkerReport report, long nowNanos) {
         incarnation = report.getIncarnation();
         reportSentNanos = report.getSentNanos();
+        evacuating = report.getEvacuating();
+        evacuationEnded &= evacuating;
         shuttingDown = report.getShuttingDown();
         released = report.getLeaseReleased();
 

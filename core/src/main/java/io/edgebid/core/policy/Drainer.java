@@ -150,7 +150,8 @@ public final class Drainer {
         }
     }
 
-    private boolean startMove(Reservation reservation) {
+    /** Returns whether the task has begun to move to another machine, or its origin was asked to move it. */
+    boolean startMove(Reservation reservation) {
         if (supervisor.relocate(reservation)) {
             return true;
         }
@@ -168,8 +169,9 @@ public final class Drainer {
                                 .filter(departure -> departures.findObstacle(departure) == null)
                                 .map(Departure::getHoldId),
                         remaining.stream()
-                                .filter(reservation ->
-                                        evictions.isOpen(reservation) || supervisor.isStopping(reservation))
+                                .filter(reservation -> evictions.isOpen(reservation)
+                                        || supervisor.isStopping(reservation)
+                                        || supervisor.isRelocating(reservation))
                                 .map(Reservation::getHoldId))
                 .collect(Collectors.toCollection(HashSet::new));
     }

@@ -99,6 +99,7 @@ public final class Evictions {
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
                 || isOpen(reservation)
                 || supervisor.isStopping(reservation)
+                || supervisor.isRelocating(reservation)
                 || (failure != null && context.getAge(failure.timeNanos()) < failure.retryDelayNanos())) {
             return false;
         }

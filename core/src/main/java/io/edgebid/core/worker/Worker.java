@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
     public static final long STEP_INTERVAL = Timing.TICK_INTERVAL;
 
+    /** A renewal is this overdue only if the site has no leader, and the rest of the lease is then needed to stop. */
+    private static final long MIN_EVACUATION_LEASE = Timing.WORKER_LEASE / 2;
+
+    private record Evacuation(long startNanos, long deadlineNanos) {}
+
     private final long incarnation;
     private final TaskExecutor executor;
     private final Consumer<WorkerReport> reportSender;
@@ -30,6 +35,7 @@ public final class Worker {
     private long term;
     private long sequenceNumber;
     private boolean shuttingDown;
+    private @Nullable Evacuation evacuation;
     private @Nullable Runnable releaseCallback;
 
     /** {@code incarnation} identifies this process lifetime, and so its clock. */
@@ -86,6 +92,9 @@ public final class Worker {
     public void step(long nowNanos) {
         models.step(nowNanos);
         executions.step(nowNanos);
+        if (evacuation != null && !mayEvacuate(evacuation, nowNanos)) {
+            stopExecutions(nowNanos);
+        }
         if (!hasLease(nowNanos)) {
             // No leader may be left to cancel them.
             preparations.retainPreparations(List.of());
@@ -156,6 +165,12 @@ public final class Worker {
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         leases.applyGrant(command);
+        if (evacuation != null
+                && command.getWorkerLeaseNanos() > 0
+                && command.getLeaseStartNanos() >= evacuation.startNanos()
+                && !command.getEvacuationContinues()) {
+            stopExecutions(nowNanos);
+        }
         // Before the starts, which may need the slots of a released reservation.
         preparations.retainPreparations(command.getPreparedHoldIdsList());
         if (!shuttingDown) {
@@ -173,13 +188,30 @@ public final class Worker {
     }
 
     /**
-     * Stops every task, reports the checkpoints and gives up the lease, so that the leader need not wait for it to end.
-     * {@code onReleased} runs once the leader has committed that. Until then the caller keeps delivering steps and commands.
+     * Keeps the tasks running while the leader moves them, for at most {@code evacuationNanos}. Then stops the rest,
+     * reports their checkpoints and gives up the lease, so that the leader need not wait for it to end. {@code onReleased}
+     * runs once the leader has committed that. Until then the caller keeps delivering steps and commands.
      */
-    public void shutDown(long nowNanos, Runnable onReleased) {
+    public void shutDown(long nowNanos, long evacuationNanos, Runnable onReleased) {
         executions.stopExpired(nowNanos);
-        shuttingDown = true;
         releaseCallback = onReleased;
+        evacuation = new Evacuation(nowNanos, nowNanos + evacuationNanos);
+        if (mayEvacuate(evacuation, nowNanos)) {
+            sendHeartbeat(nowNanos);
+        } else {
+            stopExecutions(nowNanos);
+        }
+    }
+
+    private boolean mayEvacuate(Evacuation current, long nowNanos) {
+        return !executions.isIdle()
+                && nowNanos < current.deadlineNanos()
+                && getLeaseExpiryNanos() - nowNanos > MIN_EVACUATION_LEASE;
+    }
+
+    private void stopExecutions(long nowNanos) {
+        evacuation = null;
+        shuttingDown = true;
         executions.shutDown(nowNanos);
         sendHeartbeat(nowNanos);
     }
@@ -218,6 +250,7 @@ public final class Worker {
                 .setIncarnation(incarnation)
                 .setSentNanos(nowNanos)
                 .setFormatVersion(Ledger.FORMAT_VERSION)
+                .setEvacuating(evacuation != null)
                 .setShuttingDown(shuttingDown)
                 .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())

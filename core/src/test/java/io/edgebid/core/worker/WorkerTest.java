@@ -134,7 +134,7 @@ class WorkerTest {
     void leaseThatEndsDuringSlowStopKillsTheExecution() {
         slowStops = true;
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
-        worker.shutDown(fromMillis(2900), () -> {});
+        worker.shutDown(fromMillis(2900), 0, () -> {});
         executions.getFirst().end(3100);
 
         assertThat(events).containsExactly("start", "STOP_REASON_LEASE_EXPIRED");
@@ -159,7 +159,7 @@ class WorkerTest {
     void shutdownReleasesTheLeaseWithTheLastCheckpoint() {
         slowStops = true;
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
-        worker.shutDown(0, () -> events.add("released"));
+        worker.shutDown(0, 0, () -> events.add("released"));
         worker.handleCommand(
                 createGrant(2, 0)
                         .addStarts(ASSIGNMENT.toBuilder().setExecutionId(2))
@@ -215,7 +215,7 @@ class WorkerTest {
         worker.handleCommand(
                 createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
         executions.getFirst().state = LARGE_STATE;
-        worker.shutDown(1, () -> {});
+        worker.shutDown(1, 0, () -> {});
         assertThat(reports).noneMatch(WorkerReport::getLeaseReleased);
 
         blobs.finishOperations(2);
@@ -261,7 +261,7 @@ class WorkerTest {
     void largeStateIsAnErrorUnderALeaderThatStoresNoBlobs() {
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
         executions.getFirst().state = LARGE_STATE;
-        worker.shutDown(1, () -> {});
+        worker.shutDown(1, 0, () -> {});
 
         ExecutionStatus status = reports.getLast().getExecutions(0);
         assertThat(status.getCheckpointError()).contains("more than 4096 bytes");

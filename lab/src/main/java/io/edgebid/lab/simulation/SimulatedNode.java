@@ -10,6 +10,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.node.config.ShutdownTimeouts;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.record.RunRecorder;
@@ -117,9 +118,16 @@ public final class SimulatedNode {
 
     /** Stops the process in order, as SIGTERM does. */
     public void shutDown() {
+        shutDown(ShutdownTimeouts.of(ShutdownTimeouts.DEFAULT_SECONDS, 0)
+                .evacuation()
+                .toNanos());
+    }
+
+    /** The same with at most {@code evacuationNanos} for moving its tasks. */
+    public void shutDown(long evacuationNanos) {
         reportEvent("shutdown");
         NodeProcess stopping = process;
-        stopping.loop.execute(() -> stopping.node.stop(stopping::exit));
+        stopping.loop.execute(() -> stopping.node.stop(evacuationNanos, stopping::exit));
     }
 
     /** Gives the current process a new directory, as a change of its file does. */

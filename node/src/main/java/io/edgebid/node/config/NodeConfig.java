@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerListenAddress by default loopback, with the port that the directory gives for this node
  * @param apiListenAddress by default {@link #DEFAULT_API_LISTEN_ADDRESS}
  * @param recordDirectory where to write the run record; by default none is written
+ * @param shutdownTimeoutS see {@link ShutdownTimeouts}
  */
 public record NodeConfig(
         int version,
@@ -30,9 +31,17 @@ public record NodeConfig(
         @Nullable String recordDirectory,
         @Nullable Emulation emulation,
         @Nullable NegotiationOverrides negotiation,
+        @Nullable Integer shutdownTimeoutS,
         @Nullable ProcessExecutorConfig processExecutor) {
     public static final int VERSION = 1;
     public static final String DEFAULT_API_LISTEN_ADDRESS = "127.0.0.1:7400";
+
+    public NodeConfig {
+        if (shutdownTimeoutS != null && (shutdownTimeoutS < 0 || shutdownTimeoutS > ShutdownTimeouts.MAX_SECONDS)) {
+            throw new IllegalArgumentException("shutdown_timeout_s must be from 0 to %d, got %d"
+                    .formatted(ShutdownTimeouts.MAX_SECONDS, shutdownTimeoutS));
+        }
+    }
 
     public static NodeConfig read(Path file) {
         return VersionedFiles.read(file, NodeConfig.class, VERSION);

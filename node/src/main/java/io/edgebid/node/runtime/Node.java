@@ -126,13 +126,16 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
     }
 
-    /** Hands over leadership, stops the tasks and releases their lease, answers open requests, and closes the log. */
-    public void stop(Runnable onStopped) {
+    /**
+     * Hands over leadership, lets the tasks move for at most {@code evacuationNanos}, stops the rest and releases their
+     * lease, answers open requests, and closes the log.
+     */
+    public void stop(long evacuationNanos, Runnable onStopped) {
         stopping = true;
         log.transferLeadership(() -> {
             workerStoppingNanos = loop.nanoTime();
             shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
-            worker.shutDown(loop.nanoTime(), () -> {
+            worker.shutDown(loop.nanoTime(), evacuationNanos, () -> {
                 leaseReleased = true;
                 shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
             });
@@ -141,7 +144,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private void closeWhenIdle(Runnable onStopped) {
-        // Tasks may take seconds to stop. Without a leader, the end of the lease ends them.
+        // Tasks may take minutes to move and stop. Without a leader, the end of the lease ends them.
         boolean handingOver = !leaseReleased && loop.nanoTime() < worker.getLeaseExpiryNanos();
         boolean idle = (leaseReleased && !gateway.hasOpenCalls())
                 || (!handingOver && loop.nanoTime() >= shutdownDeadlineNanos);

@@ -8,6 +8,7 @@ import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.config.ShutdownTimeouts;
 import io.edgebid.node.config.UnitFile;
 import io.edgebid.node.emulation.EmulationFiles;
 import io.edgebid.node.emulation.LinkEmulator;
@@ -33,7 +34,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -55,8 +55,6 @@ public final class NodeServer {
     public static final String WARM_UP_LOG_KEY = "warm_up";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-    /** What a stop may take beyond stop_timeout_ms: the change of leader, and copying the last checkpoints. */
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
 
     private final ResolvedConfig config;
     private final NodeId id;
@@ -169,23 +167,25 @@ public final class NodeServer {
 
     /** Stops the node as {@link Node#stop} does, then closes its sockets. */
     public void stop() throws InterruptedException, IOException {
+        ShutdownTimeouts timeouts = ShutdownTimeouts.of(config.declared());
         CountDownLatch stopped = new CountDownLatch(1);
         loop.execute(() -> {
             systemd.reportStopping();
             // Clients then send new requests to other nodes.
             var _ = apiListener.close();
             // The extra task runs after the node's last frames have been flushed.
-            node.stop(() -> loop.execute(() -> bridge.executeAfterReplies(stopped::countDown)));
+            node.stop(
+                    timeouts.evacuation().toNanos(),
+                    () -> loop.execute(() -> bridge.executeAfterReplies(stopped::countDown)));
         });
-        ProcessExecutorConfig processes = config.declared().processExecutor();
-        Duration timeout = HANDOVER_TIMEOUT.plusMillis(processes == null ? 0 : processes.getStopTimeoutMs());
-        if (stopped.await(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+
+        if (stopped.await(timeouts.total().toMillis(), TimeUnit.MILLISECONDS)) {
             loop.close();
             apiLoop.close();
             dataDirectory.close();
             LOG.info("node {} stopped", id);
         } else {
-            LOG.warn("node {} did not stop within {} s", id, timeout.toSeconds());
+            LOG.warn("node {} did not stop within {} s", id, timeouts.total().toSeconds());
         }
     }
 

@@ -1,0 +1,203 @@
+package io.edgebid.core.host;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.health.MachineSelector;
+import io.edgebid.core.health.Uptime;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.model.CatchUp;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.PreparationStatus;
+import io.edgebid.core.proto.Reservation;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves executions to other machines of this site: holds capacity there, prepares the task, and only then stops it. Its
+ * end gives the task that capacity. A later leader frees the hold and begins again.
+ */
+final class Relocator {
+    /** A move whose source still runs. */
+    private static final class Relocation {
+        final long cutoverNanos;
+        final CatchUp catchUp = new CatchUp();
+        Checkpoint sentCheckpoint = Checkpoint.getDefaultInstance();
+        /** 0 unless the source owes a checkpoint. */
+        long requestId;
+
+        long requestNanos;
+
+        Relocation(long cutoverNanos) {
+            this.cutoverNanos = cutoverNanos;
+        }
+    }
+
+    private record Failure(long executionId, int machine) {}
+
+    private final LeaderContext context;
+    private final WorkerLeases workers;
+    private final MachineSelector selector;
+    private final RestartPlanner restarts;
+    private final ExecutionTable executions;
+    private final RelocationHolds holds;
+    private final PreparationTable preparations;
+    private final CheckpointRequests checkpoints;
+    private final Consumer<Reservation> onCutover;
+    private final Map<Long, Relocation> relocationsByExecutionId = new LinkedHashMap<>();
+    private final Set<Failure> failures = new HashSet<>();
+
+    /** {@code onCutover} gets the reservation of each execution that must now stop. */
+    Relocator(
+            LeaderContext context,
+            WorkerLeases workers,
+            MachineSelector selector,
+            RestartPlanner restarts,
+            ExecutionTable executions,
+            RelocationHolds holds,
+            PreparationTable preparations,
+            CheckpointRequests checkpoints,
+            Consumer<Reservation> onCutover) {
+        this.context = context;
+        this.workers = workers;
+        this.selector = selector;
+        this.restarts = restarts;
+        this.executions = executions;
+        this.holds = holds;
+        this.preparations = preparations;
+        this.checkpoints = checkpoints;
+        this.onCutover = onCutover;
+    }
+
+    /** Returns false, and changes nothing, if no other machine fits. */
+    boolean startMove(Reservation running) {
+        if (!(restarts.admitElsewhere(
+                        running, machine -> !failures.contains(new Failure(running.getExecutionId(), machine)))
+                instanceof Admission.Admitted(int machine))) {
+            return false;
+        }
+        Reservation hold =
+                holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
+        if (isServing(running)
+                && selector.estimateReadiness(machine, running.getSpec()).preparationRequired()) {
+            Relocation relocation = new Relocation(
+                    context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_DRAIN));
+            relocationsByExecutionId.put(running.getExecutionId(), relocation);
+            sendCheckpoint(running, relocation, holds.commitHold(hold));
+        } else {
+            cutOver(running);
+        }
+        return true;
+    }
+
+    /** The destination has restored the latest checkpoint that it was sent, or has failed. */
+    void handlePreparationResult(Reservation running) {
+        Relocation relocation = findRelocation(running);
+        PreparationStatus status = preparations.findStatus(running);
+        if (relocation == null || status == null) {
+            return;
+        }
+        if (!status.getFailure().isEmpty()) {
+            Failure failure = new Failure(
+                    running.getExecutionId(),
+                    requireNonNull(holds.findHold(running)).getMachine());
+            failures.add(failure);
+            context.schedule(Timing.fromMillis(Uptime.STABLE_DURATION_MS), () -> failures.remove(failure));
+            abandonMove(running);
+        } else if (!status.getCatchUpRequired()
+                || relocation.catchUp.isComplete(context.getNowNanos(), /* rttNanos= */ 0)) {
+            cutOver(running);
+        } else if (relocation.requestId == 0) {
+            relocation.catchUp.startRound(context.getNowNanos());
+            relocation.requestId = context.generateId();
+            requestCheckpoint(running, relocation);
+        }
+    }
+
+    void tick() {
+        for (long executionId : List.copyOf(relocationsByExecutionId.keySet())) {
+            Reservation running = context.getLedger().getReservations().findByExecutionId(executionId);
+            Relocation relocation = running == null ? null : findRelocation(running);
+            if (running == null || relocation == null) {
+                relocationsByExecutionId.remove(executionId);
+            } else if (!isUseful(running)) {
+                abandonMove(running);
+            } else if (!isServing(running) || context.getNowNanos() >= relocation.cutoverNanos) {
+                cutOver(running);
+            } else if (relocation.requestId != 0
+                    && context.getAge(relocation.requestNanos) >= ExecutionSupervisor.RESEND_INTERVAL) {
+                requestCheckpoint(running, relocation);
+            }
+            context.endTransaction();
+        }
+    }
+
+    /** Returns null unless the execution is being prepared for, and still has its hold. */
+    private @Nullable Relocation findRelocation(Reservation running) {
+        return holds.findHold(running) == null ? null : relocationsByExecutionId.get(running.getExecutionId());
+    }
+
+    private void requestCheckpoint(Reservation running, Relocation relocation) {
+        relocation.requestNanos = context.getNowNanos();
+        checkpoints.requestCheckpoint(running, relocation.requestId, stored -> {
+            if (!relocation.equals(findRelocation(stored))) {
+                return;
+            }
+            relocation.requestId = 0;
+            if (Checkpoints.hasSameState(stored.getCheckpoint(), relocation.sentCheckpoint)) {
+                cutOver(stored);
+            } else {
+                sendCheckpoint(stored, relocation, requireNonNull(holds.findHold(stored)));
+            }
+        });
+    }
+
+    private void sendCheckpoint(Reservation running, Relocation relocation, Reservation hold) {
+        relocation.sentCheckpoint = running.getCheckpoint();
+        preparations.prepareTask(running, hold, context.generateId());
+    }
+
+    private void cutOver(Reservation running) {
+        if (Checkpoints.isTooLarge(running.getCheckpointError())) {
+            // It has outgrown the limit during the preparation.
+            abandonMove(running);
+            return;
+        }
+        relocationsByExecutionId.remove(running.getExecutionId());
+        holds.markStopping(running);
+        onCutover.accept(running);
+    }
+
+    private void abandonMove(Reservation running) {
+        relocationsByExecutionId.remove(running.getExecutionId());
+        holds.removeHold(running);
+    }
+
+    /** An operator may have ended the drain of the source, or begun one of the destination. */
+    private boolean isUseful(Reservation running) {
+        Capacity capacity = context.getLedger().getCapacity();
+        return (capacity.isDraining(running.getMachine()) || workers.isLeaving(running.getMachine()))
+                && !capacity.isDraining(requireNonNull(holds.findHold(running)).getMachine());
+    }
+
+    /** Returns whether a stop would interrupt results. That is assumed of an execution until its worker has reported. */
+    private boolean isServing(Reservation running) {
+        ExecutionProgress progress = executions.findProgress(running);
+        return !workers.isAbsent(running.getMachine())
+                && (progress == null
+                        ? executions.isInherited(running)
+                        : progress.status().getPhase() == ExecutionPhase.EXECUTION_PHASE_READY);
+    }
+}
