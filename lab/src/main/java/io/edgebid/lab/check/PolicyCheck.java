@@ -1,5 +1,6 @@
 package io.edgebid.lab.check;
 
+import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Drain;
@@ -84,10 +85,11 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
                 hosts.stream()
                         .anyMatch(host ->
                                 run.getDirectory().getSite(host).policy().highWatermark() != null);
-            case DRAIN ->
+            // The history shows a SIGTERM, which drains its node, as a kill.
+case DRAIN ->
                 run.getRecord().history().stream()
                         .filter(isEarlier)
-                        .anyMatch(line -> line.event() instanceof Drain drain && hosts.contains(drain.site()));
+                        .anyMatch(line -> (line.event() instanceof Drain drain && hosts.contains(drain.site())) || (line.event() instanceof Kill kill && hosts.contains(kill.site())));
             // The record shows a failure as a shutdown.
             case FAILURE ->
                 task.executions().stream()

@@ -1,6 +1,5 @@
 package io.edgebid.lab.simulation;
 
-import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ModelServerLimits;
@@ -15,7 +14,9 @@ import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.executor.SimulatedStates;
 import io.edgebid.node.platform.EventLoop;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -39,6 +40,7 @@ public final class ProcessModel {
     private Predicate<TaskSpec> isSourceOffline = _ -> false;
     private SimulatedStates.Sizer sizer = SimulatedStates.Sizer.FINAL_ONLY;
     private BiFunction<Assignment, Execution, Execution> observer = (_, execution) -> execution;
+    private Set<TrackedPreparation> openPreparations = Set.of();
     private int maxExecutionCount;
     private int maxSlotsPerExecution;
 
@@ -99,7 +101,14 @@ public final class ProcessModel {
         this.observer = observer;
     }
 
+    /** Returns how many preparations the node's latest process has neither started nor cancelled. */
+    public int getPreparationCount() {
+        return openPreparations.size();
+    }
+
     TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
+        Set<TrackedPreparation> preparations = new HashSet<>();
+        openPreparations = preparations;
         SimulatedExecutor executor = new SimulatedExecutor(
                 loop,
                 new FaultInjector() {
@@ -160,8 +169,8 @@ public final class ProcessModel {
             public @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
                 return runsProcesses
                         ? null
-                        : new WrappedPreparation(
-                                executor.prepare(assignment, nowNanos, onChanged), this::wrapExecution);
+                        : new TrackedPreparation(
+                                executor.prepare(assignment, nowNanos, onChanged), preparations, this::wrapExecution);
             }
 
             private Execution wrapExecution(Assignment assignment, Execution started, LongConsumer onChanged) {
@@ -172,44 +181,6 @@ public final class ProcessModel {
                                 execution, loop, () -> random.nextLong(minStopNanos, maxStopNanos), onChanged);
             }
         };
-    }
-
-    private interface ExecutionWrapper {
-        Execution wrapExecution(Assignment assignment, Execution started, LongConsumer onChanged);
-    }
-
-    private record WrappedPreparation(PreparedExecution preparation, ExecutionWrapper wrapper)
-            implements PreparedExecution {
-        @Override
-        public void update(ByteString state, long nowNanos) {
-            preparation.update(state, nowNanos);
-        }
-
-        @Override
-        public boolean isPrepared() {
-            return preparation.isPrepared();
-        }
-
-        @Override
-        public boolean requiresCatchUp() {
-            return preparation.requiresCatchUp();
-        }
-
-        @Override
-        public String getFailure() {
-            return preparation.getFailure();
-        }
-
-        @Override
-        public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {
-            return wrapper.wrapExecution(
-                    assignment, preparation.start(assignment, nowNanos, expiryNanos, onChanged), onChanged);
-        }
-
-        @Override
-        public void cancel() {
-            preparation.cancel();
-        }
     }
 
     private record SlowExecution(Execution execution, EventLoop loop, LongSupplier stopNanos, LongConsumer onEnded)

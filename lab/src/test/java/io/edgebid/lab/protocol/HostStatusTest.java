@@ -98,7 +98,7 @@ class HostStatusTest extends AbstractProtocolTest {
         city.advanceMillis(4000);
         FrameCapture pushed = city.recordFrames(isFrom(HOST).and(hasMessage(SiteMessage::hasStatus)));
 
-        leader.shutDown();
+        leader.shutDown(/* evacuationNanos= */ 0);
         city.advanceMillis(3000);
 
         assertThat(listStatuses(pushed))

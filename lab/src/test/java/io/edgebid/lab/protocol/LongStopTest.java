@@ -258,7 +258,7 @@ class LongStopTest extends AbstractLongStopTest {
     void shutdownKeepsTheLeaseUntilTheTaskHasStopped() {
         startTaskBesideFreeMachine();
 
-        city.getNode(ORIGIN, WORKER).shutDown();
+        city.getNode(ORIGIN, WORKER).shutDown(/* evacuationNanos= */ 0);
         city.advanceMillis(STOP_MILLIS + 200);
 
         assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).containsExactly(Reason.SHUTDOWN, null);

@@ -120,7 +120,7 @@ class ReconfigurationTest extends AbstractProtocolTest {
         placeTasks(ORIGIN, TASK, 8, ORIGIN);
 
         for (SimulatedNode node : city.listNodes(ORIGIN)) {
-            node.shutDown();
+            node.shutDown(/* evacuationNanos= */ 0);
             city.runUntil(() -> !node.isAlive(), 500);
             city.advanceMillis(300);
             createIds(TASK, 8).forEach(id -> assertRunningAt(id, ORIGIN));

@@ -149,6 +149,11 @@ final class ConvergenceCheck {
                             formatMessage(view),
                             nodes.stream().map(SimulatedNode::getStatus).toList()));
         }
+        for (SimulatedNode node : nodes) {
+            if (node.getProcessModel().getPreparationCount() > 0) {
+                failures.add("preparation_leak: node %s still has a preparation".formatted(node.getId()));
+            }
+        }
         Resources expected = expectedUsageBySite.getOrDefault(site, Resources.ZERO);
         ResourceView committed = view.getCommitted();
         if (!expected.equals(

@@ -212,7 +212,8 @@ final class FaultSchedule implements SimulationListener {
         switch (kind) {
             case KILL -> processes.stopNode(node, SimulatedNode::kill, durationNanos);
             case POWER_LOSS -> processes.stopNode(node, SimulatedNode::cutPower, durationNanos);
-            case SHUTDOWN -> processes.stopNode(node, SimulatedNode::shutDown, durationNanos);
+            // Most of the time before its restart is left for stopping the tasks that have not moved.
+            case SHUTDOWN -> processes.stopNode(node, _ -> node.shutDown(durationNanos / 3), durationNanos);
             case PAUSE ->
                 processes.pauseNode(
                         node,
