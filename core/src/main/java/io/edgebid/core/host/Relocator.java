@@ -90,8 +90,7 @@ final class Relocator {
         }
         Reservation hold =
                 holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
-        if (isServing(running)
-                && selector.estimateReadiness(machine, running.getSpec()).preparationRequired()) {
+        if (isServing(running) && selector.estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
                     context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_DRAIN));
             relocationsByExecutionId.put(running.getExecutionId(), relocation);

@@ -15,6 +15,7 @@ import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.TakeCheckpoint;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkerTest {
-    private static final long INCARNATION = 42;
+    static final long INCARNATION = 42;
     private static final LeaseId SITE_LEASE =
             LeaseId.newBuilder().setOrigin("b").setGenerationId(1).build();
     private static final Assignment ASSIGNMENT = Assignment.newBuilder()
@@ -34,7 +35,7 @@ class WorkerTest {
             .setSpec(TaskSpec.newBuilder().setDurationMs(60_000))
             .build();
 
-    private static final ByteString LARGE_STATE = ByteString.copyFrom(new byte[Checkpoints.MAX_INLINE_BYTES + 1]);
+    static final ByteString LARGE_STATE = ByteString.copyFrom(new byte[Checkpoints.MAX_INLINE_BYTES + 1]);
 
     private final List<String> events = new ArrayList<>();
     private final List<ManualExecution> executions = new ArrayList<>();
@@ -307,6 +308,47 @@ class WorkerTest {
         assertThat(events).isEmpty();
     }
 
+    @Test
+    void checkpointRequestIsAnsweredOnceItsBlobIsWrittenAndItsRepetitionTakesNoNewState() {
+        worker.handleCommand(
+                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        executions.getFirst().state = LARGE_STATE;
+        WorkerCommand request = WorkerCommand.newBuilder()
+                .setTerm(1)
+                .setIncarnation(INCARNATION)
+                .addCheckpointRequests(
+                        TakeCheckpoint.newBuilder().setExecutionId(1).setId(7))
+                .build();
+
+        worker.handleCommand(request, 1);
+        assertThat(reports.getLast().getExecutions(0).getCheckpointRequestId()).isZero();
+        executions.getFirst().state = LARGE_STATE.concat(LARGE_STATE);
+        blobs.finishOperations(2);
+        worker.handleCommand(request, 3);
+
+        assertThat(reports.subList(reports.size() - 2, reports.size()))
+                .flatMap(WorkerReport::getExecutionsList)
+                .extracting(
+                        ExecutionStatus::getCheckpointRequestId,
+                        status -> status.getCheckpoint().getBlob())
+                .containsOnly(tuple(7L, blobs.addState(LARGE_STATE)));
+    }
+
+    @Test
+    void evacuationEndsWithTheFirstRenewalThatDoesNotContinueIt() {
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        worker.shutDown(fromMillis(100), fromMillis(60_000), () -> {});
+        // This one answers a report from before the shutdown.
+        worker.handleCommand(createGrant(2, 50).build(), fromMillis(110));
+        worker.handleCommand(createGrant(3, 100).setEvacuationContinues(true).build(), fromMillis(120));
+        assertThat(events).containsExactly("start");
+
+        // As from a leader of release 0.3.0.
+        worker.handleCommand(createGrant(4, 100).build(), fromMillis(130));
+
+        assertThat(events).containsExactly("start", "STOP_REASON_SHUTDOWN");
+    }
+
     private Assignment.Builder createLargeAssignment() {
         return ASSIGNMENT.toBuilder().setCheckpoint(Checkpoint.newBuilder().setBlob(blobs.addState(LARGE_STATE)));
     }
@@ -318,7 +360,7 @@ class WorkerTest {
                 .build();
     }
 
-    private static WorkerCommand.Builder createGrant(long sequenceNumber, int startMs) {
+    static WorkerCommand.Builder createGrant(long sequenceNumber, int startMs) {
         return WorkerCommand.newBuilder()
                 .setTerm(1)
                 .setSequenceNumber(sequenceNumber)

@@ -1,9 +1,9 @@
 package io.edgebid.lab.check;
 
-import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Drain;
+import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.record.ExecutionLine.Reason;
@@ -85,11 +85,13 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
                 hosts.stream()
                         .anyMatch(host ->
                                 run.getDirectory().getSite(host).policy().highWatermark() != null);
-            // The history shows a SIGTERM, which drains its node, as a kill.
-case DRAIN ->
-                run.getRecord().history().stream()
-                        .filter(isEarlier)
-                        .anyMatch(line -> (line.event() instanceof Drain drain && hosts.contains(drain.site())) || (line.event() instanceof Kill kill && hosts.contains(kill.site())));
+            // The history shows a SIGTERM, which drains its node, as a kill. Every node gets one after the run.
+            case DRAIN ->
+                move.target().startUs() + run.getClockErrorUs() > run.getEndUs()
+                        || run.getRecord().history().stream()
+                                .filter(isEarlier)
+                                .anyMatch(line -> (line.event() instanceof Drain drain && hosts.contains(drain.site()))
+                                        || (line.event() instanceof Kill kill && hosts.contains(kill.site())));
             // The record shows a failure as a shutdown.
             case FAILURE ->
                 task.executions().stream()

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.check.Execution;
@@ -21,10 +22,14 @@ abstract class AbstractRelocationTest extends AbstractCheckpointTest {
         return createTask(TASK).setKind(TaskKind.TASK_KIND_CHAT).setMemoryMib(8192);
     }
 
-    /** Returns a site whose voters have no slots, and whose workers begin at {@link #WORKER}. */
+    /** Returns a site whose voters have no slots, and whose workers begin at {@link #WORKER} and cache no model. */
     static CitySite createSiteWithWorkers(String id, int workerCount) {
         return CitySite.of(
-                id, null, 1000, List.of(new MachineGroup(WORKER, 0, 0), new MachineGroup(workerCount, 1, 16_384)));
+                        id,
+                        null,
+                        1000,
+                        List.of(new MachineGroup(WORKER, 0, 0), new MachineGroup(workerCount, 1, 16_384)))
+                .withPolicy(SitePolicy.NONE.withCacheFraction(0));
     }
 
     /** Returns once the task is ready. Its state is {@link #stateSize} bytes. */

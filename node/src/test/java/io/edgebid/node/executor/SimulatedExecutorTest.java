@@ -9,9 +9,12 @@ import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.ModelStore;
+import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.platform.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,7 @@ class SimulatedExecutorTest {
     private static final long SECOND = 1_000_000_000;
     private static final long CAMERA_LOAD_NANOS = 2 * SECOND;
     private static final long CHAT_LOAD_NANOS = 25 * SECOND;
+    private static final long PREFILL_NANOS_PER_TOKEN = 166_667;
     private static final TaskSpec CAMERA = createSpec(TaskKind.TASK_KIND_CAMERA, 6_144);
     private static final TaskSpec CHAT = createSpec(TaskKind.TASK_KIND_CHAT, 24_576);
 
@@ -82,6 +86,59 @@ class SimulatedExecutorTest {
     }
 
     @Test
+    void chatIsReadyAndSaysSoOnceItsTranscriptIsPrefilled() {
+        List<Long> changeTimes = new ArrayList<>();
+        Execution execution =
+                executor.start(createAssignment(CHAT, 0, createChatState(41)), 0, Long.MAX_VALUE, changeTimes::add);
+        long readyNanos = CHAT_LOAD_NANOS + 1_061 * PREFILL_NANOS_PER_TOKEN;
+
+        loop.advanceMillis(30_000);
+        assertThat(changeTimes).containsExactly(readyNanos);
+        execution.advance(readyNanos - 1, Long.MAX_VALUE);
+        assertThat(execution.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
+        execution.advance(readyNanos, Long.MAX_VALUE);
+        assertThat(execution.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
+    }
+
+    @Test
+    void preparedChatPrefillsOnlyWhatIsNew() {
+        List<Long> changeTimes = new ArrayList<>();
+        PreparedExecution prepared =
+                executor.prepare(createAssignment(CHAT, 0, createChatState(41)), 0, changeTimes::add);
+        loop.advanceMillis(25_100);
+        assertThat(prepared.isPrepared()).isFalse();
+        loop.advanceMillis(900);
+        assertThat(prepared.isPrepared()).isTrue();
+
+        // The second turn has begun, with its prompt of 1,020 tokens.
+        prepared.update(createChatState(130), 26 * SECOND);
+        assertThat(prepared.isPrepared()).isFalse();
+        loop.advanceMillis(1000);
+        prepared.start(createAssignment(CHAT, 0, createChatState(135)), 27 * SECOND, Long.MAX_VALUE, changeTimes::add);
+        loop.advanceMillis(1000);
+
+        assertThat(changeTimes)
+                .containsExactly(
+                        CHAT_LOAD_NANOS + 1_061 * PREFILL_NANOS_PER_TOKEN,
+                        26 * SECOND + (1_020 + 89) * PREFILL_NANOS_PER_TOKEN,
+                        27 * SECOND + 5 * PREFILL_NANOS_PER_TOKEN);
+    }
+
+    @Test
+    void preparationHasItsSlotUntilItIsCancelled() {
+        Assignment assignment = Assignment.newBuilder()
+                .setSpec(CAMERA.toBuilder().setAcceleratorSlots(1))
+                .setMachineSlotCount(1)
+                .build();
+        PreparedExecution first = executor.prepare(assignment, 0, _ -> {});
+        assertThat(executor.prepare(assignment, 0, _ -> {}).getFailure()).contains("0 are free");
+
+        first.cancel();
+
+        assertThat(executor.prepare(assignment, 0, _ -> {}).getFailure()).isEmpty();
+    }
+
+    @Test
     void startsFromTheBeginningOnUnknownCheckpointVersion() {
         ByteString unknown = ByteString.copyFrom(new byte[] {2, 0, 0, 0, 0, 0, 0, 0, 99});
         assertThat(readResultCount(runExecution(CAMERA, unknown, CAMERA_LOAD_NANOS + SECOND)))
@@ -134,12 +191,19 @@ class SimulatedExecutorTest {
     }
 
     private Execution startExecution(TaskSpec spec, int machine, ByteString state, long nowNanos) {
-        Assignment assignment = Assignment.newBuilder()
+        return executor.start(createAssignment(spec, machine, state), nowNanos, Long.MAX_VALUE, _ -> {});
+    }
+
+    private static Assignment createAssignment(TaskSpec spec, int machine, ByteString state) {
+        return Assignment.newBuilder()
                 .setSpec(spec)
                 .setMachine(machine)
                 .setCheckpoint(Checkpoint.newBuilder().setState(state))
                 .build();
-        return executor.start(assignment, nowNanos, Long.MAX_VALUE, _ -> {});
+    }
+
+    private static ByteString createChatState(long resultCount) {
+        return SimulatedStates.createState(CHAT, resultCount, 0);
     }
 
     private static ByteString stopExecution(Execution execution) {
