@@ -57,7 +57,9 @@ final class SingleNodeFiles {
                             apiAddress,
                             "../record",
                             null,
-                            null, null, executor));
+                            null,
+                            null,
+                            executor));
             return apiAddress;
         }
     }

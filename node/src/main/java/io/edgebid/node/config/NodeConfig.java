@@ -68,6 +68,7 @@ public record NodeConfig(
                 recordDirectory,
                 emulation,
                 negotiation,
+                shutdownTimeoutS,
                 edited.processExecutor);
     }
 
