@@ -69,6 +69,8 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Task ids in paths](task-ids-in-paths.md)
 - [Devices and shared weights in admission](devices.md)
 - [Short inventories, and adding a machine without a city-wide copy](inventory.md)
+- [A site's control over its guests](guests.md)
+- [The last failing seeds](rare-seeds.md)
 - [Task isolation](task-isolation.md)
 - [An allow-list for tasks](task-allow-list.md)
 - [Keeping bin/test near ten minutes on two cores](test-time.md)

@@ -81,6 +81,6 @@ final class Negotiation {
     }
 
     boolean isWithinLimit(Peer peer) {
-        return peer.getRtt().getUpperBoundNanos() <= limitNanos;
+        return peer.isWithinLimit(limitNanos);
     }
 }

@@ -91,6 +91,10 @@ public final class Peer {
         return models != null && !Models.supports(models, spec);
     }
 
+    public boolean isWithinLimit(long limitNanos) {
+        return getRtt().getUpperBoundNanos() <= limitNanos;
+    }
+
     /** Returns whether the site has said that it understands what ledger format {@code version} added to the protocol. */
     public boolean hasFormat(int version) {
         return formatVersion >= version;

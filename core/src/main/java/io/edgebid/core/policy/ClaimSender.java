@@ -150,7 +150,7 @@ public final class ClaimSender {
     private List<String> listSites(Demand demand, List<Peer> nearestFirst) {
         TaskSpec spec = demand.spec();
         Stream<String> otherSites = nearestFirst.stream()
-                .filter(peer -> peer.getRtt().getUpperBoundNanos() <= Timing.fromLatencyLimit(spec.getLatencyLimitMs())
+                .filter(peer -> peer.isWithinLimit(Timing.fromLatencyLimit(spec.getLatencyLimitMs()))
                         && demand.allowsSite(peer.getSite())
                         && peer.getLoad().fitsDeclared(Resources.of(spec))
                         && !peer.lacksModel(spec)

@@ -2,6 +2,7 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.TokenBucket;
 
 /** Limits the rate at which a policy examines rows, so that a large site scans less often instead of missing deadlines. */
 final class ScanBudget {
@@ -10,7 +11,7 @@ final class ScanBudget {
 
     private static final long BURST_ALLOWANCE = Timing.fromMillis(500);
 
-    private long nextScanNanos = Timing.NEVER;
+    private final TokenBucket bucket = new TokenBucket(BURST_ALLOWANCE);
 
     boolean tryScanReservations(LeaderContext context) {
         return tryScanRows(context.getLedger().getReservations().getRowCount(), context.getNowNanos());
@@ -18,10 +19,10 @@ final class ScanBudget {
 
     /** Returns whether the scan may run now, and if so counts it. */
     boolean tryScanRows(int rowCount, long nowNanos) {
-        if (nowNanos < nextScanNanos) {
+        if (nowNanos < bucket.getNextNanos()) {
             return false;
         }
-        nextScanNanos = Math.max(nextScanNanos, nowNanos - BURST_ALLOWANCE) + rowCount * NANOS_PER_ROW;
+        bucket.recordCost(rowCount * NANOS_PER_ROW, nowNanos);
         return true;
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.TokenBucket;
 import io.edgebid.core.proto.BlobChunk;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.BlobTransfer;
@@ -39,7 +40,7 @@ final class BlobSender {
     private final BufferPool buffers;
     private final DoubleSupplier rateMbps;
     private final SequencedMap<Key, Upload> uploads = new LinkedHashMap<>();
-    private long nextSendNanos;
+    private final TokenBucket bucket = new TokenBucket(MAX_BURST_NANOS);
     private boolean wakeScheduled;
 
     BlobSender(EventLoop loop, FrameSender sender, LocalBlobs blobs, BufferPool buffers, DoubleSupplier rateMbps) {
@@ -63,8 +64,7 @@ final class BlobSender {
 
     private void sendDueChunks() {
         long nowNanos = loop.nanoTime();
-        nextSendNanos = Math.max(nextSendNanos, nowNanos - MAX_BURST_NANOS);
-        while (!uploads.isEmpty() && nextSendNanos <= nowNanos) {
+        while (!uploads.isEmpty() && bucket.getNextNanos() <= nowNanos) {
             Map.Entry<Key, Upload> oldest = uploads.firstEntry();
             Upload upload = oldest.getValue();
             if (upload.data == null) {
@@ -82,9 +82,9 @@ final class BlobSender {
         uploads.entrySet().stream()
                 .limit(READ_AHEAD_COUNT)
                 .forEach(entry -> readBlob(entry.getKey(), entry.getValue()));
-        if (!uploads.isEmpty() && nextSendNanos > nowNanos && !wakeScheduled) {
+        if (!uploads.isEmpty() && bucket.getNextNanos() > nowNanos && !wakeScheduled) {
             wakeScheduled = true;
-            loop.schedule(nextSendNanos - nowNanos, () -> {
+            loop.schedule(bucket.getNextNanos() - nowNanos, () -> {
                 wakeScheduled = false;
                 sendDueChunks();
             });
@@ -112,7 +112,7 @@ final class BlobSender {
     private void sendChunk(Key key, byte[] data, int index) {
         int offset = index * Chunks.CHUNK_BYTES;
         int size = Chunks.getSize(key.blob(), index);
-        nextSendNanos += (long) (size * 8_000.0 / rateMbps.getAsDouble());
+        bucket.recordCost((long) (size * 8_000.0 / rateMbps.getAsDouble()), loop.nanoTime());
         BlobChunk.Builder chunk =
                 BlobChunk.newBuilder().setIndex(index).setData(ByteString.copyFrom(data, offset, size));
         sender.send(

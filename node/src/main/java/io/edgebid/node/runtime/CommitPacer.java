@@ -1,6 +1,7 @@
 package io.edgebid.node.runtime;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.TokenBucket;
 
 /**
  * A token bucket on commits, whose cost hardly depends on their size. Slow commits show that processors or the disk are
@@ -15,12 +16,12 @@ final class CommitPacer {
     /** Also the credit that a quiet leader has. */
     private static final long MAX_INTERVAL = Timing.fromMillis(36);
 
+    private final TokenBucket bucket = new TokenBucket(MAX_INTERVAL);
     private long latencyNanos;
-    private long nextNanos = Timing.NEVER;
 
     /** Returns the earliest time for the next commit. */
     long getNextNanos() {
-        return nextNanos;
+        return bucket.getNextNanos();
     }
 
     void recordLatency(long sampleNanos) {
@@ -30,7 +31,7 @@ final class CommitPacer {
     void recordCommit(long nowNanos) {
         long intervalNanos = Math.min(LATENCIES_PER_INTERVAL * latencyNanos, MAX_INTERVAL);
         if (intervalNanos >= MIN_INTERVAL) {
-            nextNanos = Math.max(nextNanos, nowNanos - MAX_INTERVAL) + intervalNanos;
+            bucket.recordCost(intervalNanos, nowNanos);
         }
     }
 }
