@@ -121,7 +121,7 @@ final class Components {
         checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, moves);
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
-        planner = new MovePlanner(context, peers, moves, claimSender);
+        planner = new MovePlanner(context, peers, moves, origin.getDriver(), claimSender);
         evictions = new Evictions(context, peers, planner, supervisor);
         shedder = new Shedder(context, capacity, moves, evictions);
         roomMaker = new RoomMaker(context, capacity, claims, moves, evictions);

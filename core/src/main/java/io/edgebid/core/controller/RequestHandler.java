@@ -1,5 +1,6 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Replies;
@@ -104,8 +105,12 @@ final class RequestHandler {
 
     private void executeMove(
             RequestTable.Caller caller, ClientRequest request, String taskId, MoveCause cause, long firstSentNanos) {
+        long cutoverNanos = firstSentNanos
+                + (request.hasMaxPreparationNanos()
+                        ? request.getMaxPreparationNanos()
+                        : Cutovers.getDefaultMaxPreparation(cause));
         executePlacement(
-                caller, request, taskId, firstSentNanos, open -> moveTask(taskId, cause, open, firstSentNanos));
+                caller, request, taskId, firstSentNanos, open -> moveTask(taskId, cause, open, firstSentNanos, cutoverNanos));
     }
 
     private void executePlacement(
@@ -163,7 +168,7 @@ final class RequestHandler {
         return error == null ? null : createInvalidReply(error);
     }
 
-    private void moveTask(String taskId, MoveCause cause, OpenRequest request, long firstSentNanos) {
+    private void moveTask(String taskId, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
         components.shedder.recordOffload(taskId);
         TaskRecord task = tasks.findById(taskId);
         if (task == null) {
@@ -174,7 +179,7 @@ final class RequestHandler {
                 && context.isLocal(task.getPlacement().getSite())) {
             components.shedding.recordMove();
         }
-        components.moves.moveOnRequest(task, cause, request, firstSentNanos);
+        components.moves.moveOnRequest(task, cause, request, firstSentNanos, cutoverNanos);
     }
 
     private ClientReply handleDrain(DrainRequest drain) {

@@ -227,6 +227,7 @@ public final class SiteController {
         components.blobs.tick(this::endTransaction);
         components.grantor.tick(components.origin);
         endTransaction();
+        components.origin.getDriver().tick(this::endTransaction);
         components.planner.tick(this::endTransaction);
         components.evictions.tick();
         components.evacuator.tick(this::endTransaction);
@@ -286,6 +287,7 @@ public final class SiteController {
             }
             case STATUS -> handleStatus(site, message.getStatus(), stale);
             case EVICTION -> components.planner.handleEviction(site, message.getEviction());
+            case MOVE_NOTICE -> components.evictions.handleNotice(site, message.getMoveNotice());
             case EVICTION_REFUSAL -> {
                 components.evictions.handleRefusal(site, message.getEvictionRefusal());
                 components.supervisor.handleEvictionRefusal(

@@ -155,7 +155,7 @@ public final class Gateway {
         for (int index = 0; index < taskIds.size(); index++) {
             int answerIndex = index;
             String taskId = taskIds.get(index);
-            ClientRequest offload = ClientRequest.newBuilder()
+            ClientRequest offload = shed.request.toBuilder()
                     .setIdempotencyKey(IdempotencyKeys.deriveKey(shed.request.getIdempotencyKey(), index))
                     .setAgeNanos(nowNanos - shed.firstSentNanos)
                     .setOffloadTaskId(taskId)

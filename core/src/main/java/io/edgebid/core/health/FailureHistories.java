@@ -110,6 +110,16 @@ public final class FailureHistories {
                                 || location.getSlotsList().containsAll(position.getSlotsList())));
     }
 
+    /** Makes the task get the machine last, without counting a failed execution. */
+    public static void addPenalty(FailureHistory.Builder history, FailureLocation location) {
+        if (findLocation(history, location.getSite(), location.getMachine()) == null) {
+            history.addLocations(location);
+        }
+        if (history.getLocationsCount() > MAX_LOCATION_COUNT) {
+            history.removeLocations(0);
+        }
+    }
+
     private static void addLocation(FailureHistory.Builder history, FailureLocation position) {
         FailureLocation earlier = findLocation(history, position.getSite(), position.getMachine());
         FailureLocation.Builder location = earlier != null

@@ -29,7 +29,7 @@ public final class TaskCounts {
                 : task.getState();
     }
 
-    /** Returns whether the task's owed move waits only for its stop or its checkpoint. */
+    /** Returns whether the task's owed move waits only for its winner's preparation, its stop or its checkpoint. */
     public static boolean isPreparing(TaskRecord task) {
         return task.getOwedMove().getPreparing() && task.getPlacement().getUnreachableSinceUnixMillis() == 0;
     }

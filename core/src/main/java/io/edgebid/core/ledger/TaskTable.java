@@ -43,6 +43,8 @@ public final class TaskTable {
     private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
     private final Map<String, Long> moveNanos = new HashMap<>();
 
+    private final Map<String, Long> cutoverNanos = new HashMap<>();
+
     /** A lower bound on the latency limits of each host's tasks, so that a healthy link costs no scan. */
     private final Map<String, Double> minLimitMsByHost = new HashMap<>();
 
@@ -102,6 +104,16 @@ public final class TaskTable {
     /** Lists the tasks that will move to {@code site} once they have stopped. */
     public List<TaskRecord> listPreparingAt(String site) {
         return byWinner.listRows(site);
+    }
+
+    /** Lists the tasks that still run or are stopping for a decided move. */
+    public List<TaskRecord> listPreparing() {
+        return byWinner.listGroups().stream().flatMap(byWinner::streamRows).toList();
+    }
+
+    /** Returns the task's cutover deadline on this node's clock, or {@link Timing#NEVER} if it has none. */
+    public long getCutoverNanos(TaskRecord task) {
+        return cutoverNanos.getOrDefault(task.getSpec().getId(), Timing.NEVER);
     }
 
     /** Returns the tasks placed at any other site than {@code site}. The table must not change during the stream. */
@@ -165,6 +177,11 @@ public final class TaskTable {
         minimumEpoch = Math.max(minimumEpoch, epoch);
     }
 
+    /** Treats the deadline as passed, for a record of unknown age. */
+    void expireCutover(String taskId) {
+        cutoverNanos.remove(taskId);
+    }
+
     void put(TaskRecord task, long timeNanos) {
         if (!hasEnded(task)) {
             putLive(task, timeNanos);
@@ -188,10 +205,16 @@ public final class TaskTable {
         // A record also changes without a move, such as every second for a task that reports checkpoints.
         long lastMoveNanos =
                 previous != null && previous.getEpoch() == task.getEpoch() ? getMoveNanos(task) : timeNanos;
+        long deadlineNanos = previous != null && previous.getCutoverDeadline().equals(task.getCutoverDeadline())
+                ? getCutoverNanos(task)
+                : timeNanos + task.getCutoverDeadline().getTimeoutNanos();
         if (previous != null) {
             removeFromIndexes(previous);
         } else {
             sortedIds.add(taskId);
+        }
+        if (task.hasCutoverDeadline()) {
+            cutoverNanos.put(taskId, deadlineNanos);
         }
         sizeBytes += task.getSerializedSize();
         counts.account(task, 1);
@@ -246,6 +269,7 @@ public final class TaskTable {
         pending.putAll(source.pending);
         released.copyRowsFrom(source.released);
         moveNanos.putAll(source.moveNanos);
+        cutoverNanos.putAll(source.cutoverNanos);
         minLimitMsByHost.putAll(source.minLimitMsByHost);
         sizeBytes = source.sizeBytes;
         counts.copyFrom(source.counts);
@@ -285,6 +309,7 @@ public final class TaskTable {
         }
         pending.remove(taskId);
         moveNanos.remove(taskId);
+        cutoverNanos.remove(taskId);
         sizeBytes -= task.getSerializedSize();
         counts.account(task, -1);
         blobs.account(task.getCheckpoint(), -1);

@@ -1,5 +1,7 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.origin.MoveState.CuttingOver;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
@@ -38,12 +40,25 @@ public final class EventRecorder {
         this.writer = writer;
     }
 
-    void recordPlacement(MoveDecision move, Placement winner) {
+    /** {@code preparing} means that the task has not stopped at its source yet. */
+    void recordPlacement(MoveDecision move, Placement winner, boolean preparing) {
         recordChange(
                 EventKind.EVENT_KIND_PLACED,
                 move.task(),
-                describeLocation(winner).setMove(describeMove(move).setRttMs(winner.getRttMs())));
+                describeLocation(winner).setPreparing(preparing).setMove(describeMove(move).setRttMs(winner.getRttMs())));
         moveStartNanosByTaskId.put(move.task().getSpec().getId(), move.startNanos());
+    }
+
+    /** Records that the task has stopped at its source, after a placement that was preparing. */
+    void recordHandover(TaskSpec spec, Placement winner) {
+        recordPreparationStep(EventKind.EVENT_KIND_HANDED_OVER, spec, describeLocation(winner));
+    }
+
+    void recordAbort(TaskSpec spec, Placement winner, String detail) {
+        recordPreparationStep(
+                EventKind.EVENT_KIND_PREPARATION_ABORTED,
+                spec,
+                describeLocation(winner).setDetail(detail));
     }
 
     /** A move that no client is waiting for is retried until it succeeds, so only its first refusal is recorded. */
@@ -91,6 +106,13 @@ public final class EventRecorder {
             if (!TaskTable.hasEnded(task)) {
                 recordLossOfReadiness(previous.getPlacement(), task);
             }
+        }
+        if (MoveState.of(task) instanceof CuttingOver(Placement winner)
+                && !(MoveState.of(previous) instanceof CuttingOver)) {
+            recordPreparationStep(
+                    EventKind.EVENT_KIND_CUTOVER,
+                    task.getSpec(),
+                    describeLocation(winner).setForced(task.getPreparation().getForced()));
         }
         TaskState state = getEventState(task);
         EventKind kind = switch (state) {
@@ -174,6 +196,12 @@ public final class EventRecorder {
                     EventKind.EVENT_KIND_NOT_READY,
                     task,
                     describeExecution(placement).setDetail(placement.getNotReadyReason()));
+        }
+    }
+
+    private void recordPreparationStep(EventKind kind, TaskSpec spec, EventDetails.Builder details) {
+        if (context.getLedger().hasFormat(Cutovers.FORMAT_VERSION)) {
+            writer.appendEvent(kind, spec.getId(), details);
         }
     }
 

@@ -44,8 +44,14 @@ final class HostInstructor {
                 && !leases.isRevoked(task.getPlacement().getSite());
     }
 
+    /** Returns whether the task is active at its source while a winner prepares. */
+    boolean isRunningForMove(TaskRecord task) {
+        return MoveState.of(task) instanceof MoveState.Preparing
+                && !leases.isRevoked(task.getPlacement().getSite());
+    }
+
     void instructHost(TaskRecord task) {
-        if (!task.hasPlacement() || isSettled(task)) {
+        if (!task.hasPlacement() || isSettled(task) || isRunningForMove(task)) {
             return;
         }
         String taskId = task.getSpec().getId();
@@ -60,25 +66,36 @@ final class HostInstructor {
             relayRelease(task);
         } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner) && !leases.isRevoked(host)) {
             if (Checkpoints.hasBlob(task.getCheckpoint())
-                    && !winner.getPrepared()
+                    && !winner.getCommitted()
                     && !winner.getConfirmed()
                     && !context.isLocal(host)) {
                 // The confirm takes effect only once the checkpoint has arrived, which may outlast the hold.
-                sendPrepare(task, winner);
+                sendPrepare(task, winner, Prepare.newBuilder());
             }
             sendConfirm(task);
         } else {
             // A revoked host that comes back can hand its tasks over without the wait, or the witnesses.
             context.send(host, Placements.createSuspend(task));
-            if (MoveState.of(task) instanceof MoveState.Preparing(Placement winner)) {
-                sendPrepare(task, winner);
+            if (MoveState.of(task) instanceof MoveState.CuttingOver(Placement winner) && !winner.getCommitted()) {
+                sendPrepare(task, winner, Prepare.newBuilder());
             }
         }
         if (taskIdsAwaitingResend.add(taskId)) {
-            context.schedule(
-                    RESEND_SLACK + (context.isLocal(host) ? 0 : peers.getReplyTimeout(peers.getPeer(host))),
-                    () -> resend(taskId));
+            context.schedule(getResendDelay(host), () -> resend(taskId));
         }
+    }
+
+    long getResendDelay(String site) {
+        return RESEND_SLACK + (context.isLocal(site) ? 0 : peers.getReplyTimeout(peers.getPeer(site)));
+    }
+
+    long getRttNanos(String site) {
+        return context.isLocal(site) ? 0 : peers.getPeer(site).getRtt().getMedianNanos();
+    }
+
+    /** Returns whether the site, which may be this one, understands the messages of a format. */
+    boolean hasFormat(String site, int formatVersion) {
+        return context.isLocal(site) || peers.getPeer(site).hasFormat(formatVersion);
     }
 
     void sendConfirm(TaskRecord task) {
@@ -105,9 +122,7 @@ final class HostInstructor {
 
     /** A site of release 0.2.0 would ignore a blob. It can have won a task whose state became one only at its stop. */
     boolean acceptsCheckpoint(String site, Checkpoint checkpoint) {
-        return !checkpoint.hasBlob()
-                || context.isLocal(site)
-                || peers.getPeer(site).hasFormat(Checkpoints.BLOB_FORMAT_VERSION);
+        return !checkpoint.hasBlob() || hasFormat(site, Checkpoints.BLOB_FORMAT_VERSION);
     }
 
     /** Returns whether another site's reply is overdue. */
@@ -115,10 +130,10 @@ final class HostInstructor {
         return !context.isLocal(site) && peers.isSilent(peers.getPeer(site));
     }
 
-    private void sendPrepare(TaskRecord task, Placement winner) {
+    void sendPrepare(TaskRecord task, Placement winner, Prepare.Builder prepare) {
         String host = winner.getSite();
         Attempt attempt = Placements.toAttempt(task.getSpec().getId(), winner);
-        Prepare.Builder prepare = Prepare.newBuilder().setAttempt(attempt);
+        prepare.setAttempt(attempt);
         if (context.isLocal(host)) {
             context.send(host, SiteMessage.newBuilder().setPrepare(prepare));
             return;

@@ -21,6 +21,10 @@ public final class Move {
     final @Nullable OpenRequest request;
 
     final long startNanos;
+
+    /** When the source stops even if the winner is not prepared. */
+    long cutoverNanos;
+
     Consumer<RefusalReason> onRefused = _ -> {};
 
     @Nullable
@@ -37,6 +41,7 @@ public final class Move {
         this.spec = demand.spec();
         this.request = request;
         this.startNanos = demand.deadlineNanos() - Timing.DECISION_DEADLINE;
+        this.cutoverNanos = startNanos;
     }
 
     public Demand getDemand() {

@@ -1,5 +1,7 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.origin.MoveState.Preparing;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
@@ -88,7 +90,11 @@ public final class MoveCoordinator {
     }
 
     /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
-    public void moveOnRequest(TaskRecord task, MoveCause cause, OpenRequest request, long firstSentNanos) {
+    public void moveOnRequest(
+            TaskRecord stored, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
+        TaskRecord task = isReplaceable(stored, cause)
+                ? origin.getPreparations().abortPreparation(stored, AbortCause.REPLACED)
+                : stored;
         Move unrequested = moves.findMove(task.getSpec().getId());
         if (unrequested != null
                 && unrequested.request == null
@@ -97,6 +103,7 @@ public final class MoveCoordinator {
             moves.refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
         Move move = new Move(createDemand(task, cause, firstSentNanos), request);
+        move.cutoverNanos = cutoverNanos;
         if (TaskTable.hasEnded(task)) {
             moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_ENDED, List.of());
         } else if (isHostUnreachable(task)) {
@@ -118,13 +125,21 @@ public final class MoveCoordinator {
         }
     }
 
-    /** Prepares or refuses the request's move, unless that has been decided. */
+    /** A preparation can take minutes, so it gives way to a request, unless that repeats the move that is owed. */
+    private static boolean isReplaceable(TaskRecord task, MoveCause cause) {
+        return MoveState.of(task) instanceof Preparing
+                && !task.getPreparation().hasRequest()
+                && task.getOwedMove().getCause() != cause
+                && !isHostUnreachable(task);
+    }
+
+    /** Decides or refuses the request's move, unless that has been decided. */
     void decideOverdue(String taskId, OpenRequest request) {
         Move move = moves.findMove(taskId);
         if (move != null
                 && move.request != null
                 && move.request.getIdempotencyKey().equals(request.getIdempotencyKey())
-                && !suspensions.tryPrepare(move, /* early= */ false)) {
+                && !suspensions.tryCommitWinner(move, /* early= */ false)) {
             moves.refuse(move, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, List.of());
         }
     }
@@ -159,7 +174,19 @@ public final class MoveCoordinator {
 
     /** Finds a site for a pending or movable task although no client asked. */
     public void relocate(TaskRecord task, MoveCause cause, Consumer<RefusalReason> onRefused) {
+        // An owed move keeps its deadline when its winner is replaced.
+        boolean owed = task.hasCutoverDeadline() && task.getOwedMove().getCause() == cause;
+        relocate(
+                task,
+                cause,
+                owed ? tasks.getCutoverNanos(task) : context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause),
+                onRefused);
+    }
+
+    /** The same, with the time at which the source stops even if the winner is not prepared. */
+    public void relocate(TaskRecord task, MoveCause cause, long cutoverNanos, Consumer<RefusalReason> onRefused) {
         Move move = new Move(createDemand(task, cause, context.getNowNanos()), null);
+        move.cutoverNanos = cutoverNanos;
         move.onRefused = onRefused;
         start(move);
     }
@@ -196,7 +223,8 @@ public final class MoveCoordinator {
                             .setAttemptId(reservation.getAttemptId())
                             .setHoldId(reservation.getHoldId())
                             .setMachine(machine)
-                            .build());
+                            .build(),
+                    capacity.estimateReadiness(machine, move.spec));
         }
         return move.localDecline == null;
     }
@@ -224,7 +252,7 @@ public final class MoveCoordinator {
                                 != task.getCheckpoint().hasBlob()
                 ? task.toBuilder().setCheckpoint(local.getCheckpoint()).build()
                 : task;
-        return Demand.ofTask(current, cause, context.getSiteId(), startNanos + Timing.DECISION_DEADLINE);
+        return Demand.ofTask(origin.getPreparations().getFailedWinners().applyPenalties(current), cause, context.getSiteId(), startNanos + Timing.DECISION_DEADLINE);
     }
 
     private void start(Move move) {
@@ -283,7 +311,7 @@ public final class MoveCoordinator {
             if (move.isClosed()) {
                 origin.releaseHold(move.spec.getId(), awarded.placement());
             } else {
-                suspensions.handOver(move, awarded.placement());
+                suspensions.handOver(move, awarded.placement(), awarded.readiness());
             }
         } else if (!move.isClosed()) {
             handleNoWinner(move);

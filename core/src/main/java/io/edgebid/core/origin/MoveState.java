@@ -7,17 +7,22 @@ import io.edgebid.core.proto.TaskRecord;
  * Every state of a move, as its origin sees it.
  *
  * <pre>
- * Queued --&gt; Negotiating --&gt; Suspending --------------------------------&gt; Starting --&gt; Done
- *             |   |             |                                            ^  ^
- *             |   |             +-- slow stop --&gt; Preparing --&gt; Prepared ----+  |
- *             |   +-- the task runs nowhere ------------------------------------+
- *             +-- and no site has room --&gt; AwaitingCapacity --------------------+
+ * Queued --&gt; Negotiating --+--&gt; Suspending ---------------------------+--&gt; Starting --&gt; Done
+ *                          |        | slow stop                       |
+ *                          |        +------------------+              |
+ *                          |                           v              |
+ *                          +--&gt; Preparing -------&gt; CuttingOver -------+
+ *                          |        |  prepared, or the deadline      |
+ *                          |        +-- the source is lost -----------+
+ *                          +-- the task runs nowhere -----------------+
+ *                          +-- and no site has room: AwaitingCapacity +
  * </pre>
  *
- * <p>The first four are <em>undecided</em>. They exist only in a {@link Move}, so {@link MoveCoordinator} can refuse
- * without hearing from anyone, and a new leader starts again from the repeated request. The others are a function of
- * the task's record, so they outlive both the leader and the request. {@link Origin} changes that record, and
- * {@link HostInstructor} repeats each state's messages until it has changed.
+ * <p>Queued, Negotiating, AwaitingCapacity and Suspending are <em>undecided</em>. They exist only in a {@link Move}, so
+ * {@link MoveCoordinator} can refuse without hearing from anyone, and a new leader starts again from the repeated
+ * request. The others are a function of the task's record, so they outlive both the leader and the request.
+ * {@link Origin} and {@link Preparations} change that record. {@link PreparationDriver} sends the messages of Preparing,
+ * and {@link HostInstructor} repeats those of each later state until it has changed.
  *
  * <p>Only the step to {@link Starting} advances the epoch. Every state can end in {@link Done}, with a refusal if its
  * request is still open. {@link RequestTimer} sees to it that none keeps a request waiting past its deadline.
@@ -33,19 +38,22 @@ sealed interface MoveState {
     record AwaitingCapacity() implements MoveState {}
 
     /**
-     * The winner holds capacity, and the source is asked to stop. A stop that outlasts {@code prepareNanos} might also
-     * outlast the hold and the request.
+     * The winner holds capacity and needs no preparation, and the source is asked to stop. A stop that outlasts
+     * {@code commitNanos} might also outlast the hold and the request.
      */
-    record Suspending(Placement winner, long prepareNanos) implements MoveState {}
+    record Suspending(Placement winner, long commitNanos) implements MoveState {}
 
-    /** The source is still stopping, and the winner is asked to commit the capacity. A stop leads straight to Starting. */
+    /**
+     * The task runs at its source, while the winner commits the capacity, which answers the request, loads the model and
+     * restores checkpoints. If the winner is lost, the task has never stopped, and an acknowledged move stays owed.
+     */
     record Preparing(Placement winner) implements MoveState {}
 
     /**
-     * The winner has committed the capacity, and the request is answered. The move waits for the source to stop or to
-     * lose its lease. If the winner is lost first, the task resumes at its source and an acknowledged move stays owed.
+     * The source is asked to stop, and the winner has committed the capacity or is asked to. The move waits for the stop
+     * or the end of the source's lease. If the winner is lost first, the task resumes at its source.
      */
-    record Prepared(Placement winner) implements MoveState {}
+    record CuttingOver(Placement winner) implements MoveState {}
 
     /** The task runs nowhere, and the winner is asked to start it under a new epoch. */
     record Starting(Placement winner) implements MoveState {}
@@ -57,7 +65,7 @@ sealed interface MoveState {
     static MoveState of(TaskRecord task) {
         if (task.hasPreparation()) {
             Placement winner = task.getPreparation().getWinner();
-            return winner.getPrepared() ? new Prepared(winner) : new Preparing(winner);
+            return task.getPreparation().getSourceRunning() ? new Preparing(winner) : new CuttingOver(winner);
         }
         boolean starting = task.hasPlacement() && (!task.getPlacement().getConfirmed() || task.hasRequest());
         return starting ? new Starting(task.getPlacement()) : new Done();
@@ -66,7 +74,7 @@ sealed interface MoveState {
     default boolean isDecided() {
         return switch (this) {
             case Queued _, Negotiating _, AwaitingCapacity _, Suspending _ -> false;
-            case Preparing _, Prepared _, Starting _, Done _ -> true;
+            case Preparing _, CuttingOver _, Starting _, Done _ -> true;
         };
     }
 
@@ -75,9 +83,8 @@ sealed interface MoveState {
         return switch (next) {
             case Queued _ -> false;
             case Negotiating _ -> this instanceof Queued;
-            case AwaitingCapacity _, Suspending _ -> this instanceof Negotiating;
-            case Preparing _ -> this instanceof Suspending;
-            case Prepared _ -> this instanceof Preparing;
+            case AwaitingCapacity _, Suspending _, Preparing _ -> this instanceof Negotiating;
+            case CuttingOver _ -> this instanceof Suspending || this instanceof Preparing;
             case Starting _ -> !(this instanceof Queued || this instanceof Done);
             case Done _ -> true;
         };

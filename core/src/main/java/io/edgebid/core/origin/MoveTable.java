@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Replies;
@@ -61,7 +62,7 @@ final class MoveTable {
     /** Ends a move whose task's record takes over with {@code state}. */
     void accept(Move move, MoveState state, Placement winner) {
         close(move, state);
-        events.recordPlacement(describeDecision(move), winner);
+        events.recordPlacement(describeDecision(move), winner, /* preparing= */ !(state instanceof Starting));
     }
 
     void refuse(Move move, RefusalReason reason, List<CandidateView> otherSites) {

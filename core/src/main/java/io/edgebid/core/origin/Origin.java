@@ -38,6 +38,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private final ForwardingUplink forwarding;
     private final TaskWriter writer;
     private final Preparations preparations;
+    private final PreparationDriver driver;
     private final TaskTable tasks;
     private final EventRecorder events;
     private final Map<String, PlacementStatus> progressByTaskId = new HashMap<>();
@@ -54,7 +55,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.hosts = new HostInstructor(context, peers, leases);
         this.forwarding = new ForwardingUplink(context);
         this.writer = new TaskWriter(context, requests, events, forwarding);
-        this.preparations = new Preparations(context, leases, hosts, forwarding, writer);
+        this.preparations = new Preparations(context, leases, hosts, forwarding, writer, events);
+        this.driver = new PreparationDriver(context, hosts, preparations);
         this.tasks = context.getLedger().getTasks();
         // Not left to start(), since a worker's report can complete a handover before that.
         tasks.viewAll().stream()
@@ -86,6 +88,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     public void handleLeaderChange(String host) {
         tasks.listPlacedAt(host).forEach(hosts::instructHost);
         tasks.listPreparingAt(host).forEach(hosts::instructHost);
+        driver.handleLeaderChange(host);
     }
 
     /** Stores the failures and the checkpoint error in a status, before the status has any other effect. */
@@ -109,6 +112,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
         if (task != null && Placements.matches(task.getPreparation().getWinner(), site, status.getAttempt())) {
             preparations.handleWinnerStatus(task, status);
+            driver.handleWinnerStatus(status, stale);
             return;
         }
         if (task == null || !Placements.matches(task.getPlacement(), site, status.getAttempt())) {
@@ -137,15 +141,16 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                         resume(suspended, task.getPlacement());
                     }
                 } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner)
-                        && !winner.getPrepared()) {
+                        && !winner.getCommitted()) {
                     writer.saveTask(
-                            task.toBuilder().setPlacement(winner.toBuilder().setPrepared(true)));
+                            task.toBuilder().setPlacement(winner.toBuilder().setCommitted(true)));
                 }
             }
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
                 if (current) {
                     leases.recordStatus(site);
                     recordProgress(task, status, stale);
+                    driver.handleSourceStatus(status, stale);
                 } else if (status.getEpoch() < task.getEpoch()
                         && task.getPlacement().getFencingToken() == 0) {
                     // A winner of release 0.2.0 has missed the last message of its prepare, and ignores the confirm.
@@ -165,7 +170,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             long attemptId = task.getPlacement().getAttemptId();
             boolean inRange = attemptId > request.getAfterAttemptId()
                     && (!request.hasLastAttemptId() || attemptId <= request.getLastAttemptId());
-            if (inRange && hosts.isSettled(task) && !listedAttemptIds.contains(attemptId)) {
+            if (inRange && (hosts.isSettled(task) || hosts.isRunningForMove(task)) && !listedAttemptIds.contains(attemptId)) {
                 hosts.sendConfirm(task);
             }
         }
@@ -177,7 +182,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             progressByTaskId.remove(task.getSpec().getId());
             TaskRecord.Builder ended = writer.answerPlaced(
                     task.toBuilder(), state == TaskState.TASK_STATE_COMPLETED ? Start.STARTED : Start.FAULT);
-            preparations.dropWinner(ended, RefusalReason.REFUSAL_REASON_TASK_ENDED);
+            preparations.dropWinner(ended, AbortCause.TASK_ENDED);
             hosts.instructHost(writer.saveTask(
                     releaseSource(ended).setState(state).clearCheckpoint().clearOwedMove()));
         }
@@ -234,6 +239,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 context.endTransaction();
             }
         }
+    }
+
+    public PreparationDriver getDriver() {
+        return driver;
     }
 
     Preparations getPreparations() {
@@ -298,6 +307,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private boolean cutOver(TaskRecord.Builder task) {
         Placement winner = preparations.takeWinner(task);
         if (winner != null) {
+            events.recordHandover(task.getSpec(), winner);
             place(task, winner);
         }
         return winner != null;

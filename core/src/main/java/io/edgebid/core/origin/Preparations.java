@@ -1,5 +1,8 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.proto.CutoverDeadline;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.origin.TaskWriter.Start;
@@ -12,7 +15,7 @@ import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The moves that are {@link MoveState.Preparing} or {@link MoveState.Prepared}.
+ * The moves that are {@link MoveState.Preparing} or {@link MoveState.CuttingOver}.
  *
  * <p>A winner has no epoch, so it can be dropped at any moment without a reply. Its capacity cannot leak: the record
  * commits before the winner hears of it, the winner lists the reservation in each lease renewal, and the origin
@@ -24,37 +27,73 @@ final class Preparations {
     private final HostInstructor hosts;
     private final ForwardingUplink forwarding;
     private final TaskWriter writer;
+    private final EventRecorder events;
+    private final FailedWinners failedWinners;
 
     Preparations(
             LeaderContext context,
             SiteLeaseGrantor leases,
             HostInstructor hosts,
             ForwardingUplink forwarding,
-            TaskWriter writer) {
+            TaskWriter writer,
+            EventRecorder events) {
         this.context = context;
         this.leases = leases;
         this.hosts = hosts;
         this.forwarding = forwarding;
         this.writer = writer;
+        this.events = events;
+        this.failedWinners = new FailedWinners(context);
     }
 
     /** A client is told that a task on a silent host has not moved. Any other move waits, since that host may be stopping it. */
-    boolean canPrepare(TaskRecord task, boolean requested) {
+    boolean canCommitWinner(TaskRecord task, boolean requested) {
         return context.getLedger().hasFormat(3)
                 && !(requested && hosts.isSilent(task.getPlacement().getSite()));
     }
 
     /** Commits the decision for a task that is still stopping. {@link RequestTimer} answers an {@code early} one. */
-    void prepareWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request, boolean early) {
-        if (!context.isLocal(winner.getSite())) {
-            leases.openGeneration(winner.getSite());
+    void commitWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request, boolean early) {
+        hosts.instructHost(writer.saveTask(
+                task.toBuilder().setPreparation(openPreparation(winner, request).setEarly(early))));
+    }
+
+    /** Returns whether the origin, the source and the winner all understand a preparation during which the source runs. */
+    boolean canKeepRunning(TaskRecord task, Placement winner) {
+        return context.getLedger().hasFormat(Cutovers.FORMAT_VERSION)
+                && hosts.hasFormat(task.getPlacement().getSite(), Cutovers.FORMAT_VERSION)
+                && hosts.hasFormat(winner.getSite(), Cutovers.FORMAT_VERSION);
+    }
+
+    /** Commits the decision for a task that keeps running until the winner is prepared, or until {@code cutoverNanos}. */
+    TaskRecord startPreparation(TaskRecord task, Placement winner, @Nullable OpenRequest request, long cutoverNanos) {
+        return saveDeadline(
+                task.toBuilder().setPreparation(openPreparation(winner, request).setSourceRunning(true)), cutoverNanos);
+    }
+
+    TaskRecord saveDeadline(TaskRecord.Builder task, long cutoverNanos) {
+        return writer.saveTask(task.setCutoverDeadline(CutoverDeadline.newBuilder()
+                .setId(context.generateId())
+                .setTimeoutNanos(Math.max(0, cutoverNanos - context.getNowNanos()))));
+    }
+
+    /** Asks the source to stop, unless the winner could not take the task afterwards. */
+    void startCutover(TaskRecord task, boolean forced) {
+        AbortCause cause = Checkpoints.isTooLarge(task.getCheckpointError())
+                ? AbortCause.CHECKPOINT_TOO_LARGE
+                : findAbortCause(task.toBuilder());
+        if (cause != null) {
+            abortPreparation(task, cause);
+            return;
         }
-        Preparation.Builder preparation =
-                Preparation.newBuilder().setWinner(winner).setEarly(early);
-        if (request != null) {
-            preparation.setRequest(request);
-        }
-        hosts.instructHost(writer.saveTask(task.toBuilder().setPreparation(preparation)));
+        TaskRecord.Builder stopping = task.toBuilder();
+        stopping.getPreparationBuilder().setSourceRunning(false).setForced(forced);
+        hosts.instructHost(writer.saveTask(stopping));
+    }
+
+    /** Drops the winner and stores the record. */
+    TaskRecord abortPreparation(TaskRecord task, AbortCause cause) {
+        return writer.saveTask(dropWinner(task.toBuilder(), cause));
     }
 
     void handleWinnerStatus(TaskRecord task, PlacementStatus status) {
@@ -62,15 +101,20 @@ final class Preparations {
         switch (status.getPhase()) {
             case PLACEMENT_PHASE_SUSPENDED -> {
                 leases.recordStatus(winner.getSite());
-                if (!winner.getPrepared()) {
-                    TaskRecord.Builder prepared = task.toBuilder();
-                    prepared.getPreparationBuilder().getWinnerBuilder().setPrepared(true);
+                String failure = status.getPreparation().getFailure();
+                if (!failure.isEmpty()) {
+                    failedWinners.add(task.getSpec().getId(), winner);
+                    // The winner did commit the capacity, so the request is placed and the origin owes the move.
+                    abortPreparation(answerPlaced(task.toBuilder(), Start.PREPARING).build(), AbortCause.ofFailure(failure));
+                } else if (!winner.getCommitted()) {
+                    TaskRecord.Builder committed = task.toBuilder();
+                    committed.getPreparationBuilder().getWinnerBuilder().setCommitted(true);
                     writer.saveTask(
-                            task.getPreparation().getEarly() ? prepared : answerPlaced(prepared, Start.PREPARING));
+                            task.getPreparation().getEarly() ? committed : answerPlaced(committed, Start.PREPARING));
                 }
             }
             case PLACEMENT_PHASE_GONE, PLACEMENT_PHASE_RETURNED, PLACEMENT_PHASE_COMPLETED ->
-                writer.saveTask(dropWinner(task.toBuilder(), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED));
+                abortPreparation(task, AbortCause.CAPACITY_LOST);
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY, UNRECOGNIZED -> {}
         }
     }
@@ -78,7 +122,7 @@ final class Preparations {
     /** A confirm to a silent winner would keep the task down until that winner's lease is over. */
     void handleSilentSite(String site) {
         for (TaskRecord task : context.getLedger().getTasks().listPreparingAt(site)) {
-            writer.saveTask(dropWinner(task.toBuilder(), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED));
+            abortPreparation(task, AbortCause.WINNER_UNREACHABLE);
             context.endTransaction();
         }
     }
@@ -104,16 +148,9 @@ final class Preparations {
             return null;
         }
         Preparation preparation = task.getPreparation();
-        if (leases.isRevoked(preparation.getWinner().getSite())) {
-            dropWinner(task, RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
-            return null;
-        }
-        if (!hosts.acceptsCheckpoint(preparation.getWinner().getSite(), task.getCheckpoint())) {
-            dropWinner(task, RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
-            return null;
-        }
-        if (!forwarding.fits(Placements.replacePlacement(task.clone(), preparation.getWinner()))) {
-            dropWinner(task, RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK);
+        AbortCause cause = findAbortCause(task);
+        if (cause != null) {
+            dropWinner(task, cause);
             return null;
         }
         if (preparation.hasRequest()) {
@@ -123,16 +160,43 @@ final class Preparations {
         return preparation.getWinner();
     }
 
-    /** Releases the winner, if the task has one, and refuses its request with {@code reason} if that is still open. */
-    TaskRecord.Builder dropWinner(TaskRecord.Builder task, RefusalReason reason) {
+    /** Releases the winner, if the task has one, and refuses its request if that is still open. */
+    TaskRecord.Builder dropWinner(TaskRecord.Builder task, AbortCause cause) {
         if (!task.hasPreparation()) {
             return task;
         }
         Preparation preparation = task.getPreparation();
         hosts.sendRelease(task.getSpec().getId(), preparation.getWinner());
+        events.recordAbort(task.getSpec(), preparation.getWinner(), cause.detail());
         if (preparation.hasRequest()) {
-            writer.refuseDecided(task, preparation.getRequest(), preparation.getWinner(), reason);
+            writer.refuseDecided(task, preparation.getRequest(), preparation.getWinner(), cause.reason());
         }
         return TaskWriter.markFault(task).clearPreparation();
+    }
+
+    FailedWinners getFailedWinners() {
+        return failedWinners;
+    }
+
+    private Preparation.Builder openPreparation(Placement winner, @Nullable OpenRequest request) {
+        if (!context.isLocal(winner.getSite())) {
+            leases.openGeneration(winner.getSite());
+        }
+        Preparation.Builder preparation = Preparation.newBuilder().setWinner(winner);
+        return request == null ? preparation : preparation.setRequest(request);
+    }
+
+    /** Returns why the winner cannot take the task, or null if it can. */
+    private @Nullable AbortCause findAbortCause(TaskRecord.Builder task) {
+        Placement winner = task.getPreparation().getWinner();
+        if (leases.isRevoked(winner.getSite())) {
+            return AbortCause.WINNER_UNREACHABLE;
+        }
+        if (!hosts.acceptsCheckpoint(winner.getSite(), task.getCheckpoint())) {
+            return AbortCause.CHECKPOINT_TOO_LARGE;
+        }
+        return forwarding.fits(Placements.replacePlacement(task.clone(), winner))
+                ? null
+                : AbortCause.NO_FORWARDING_UPLINK;
     }
 }

@@ -80,13 +80,13 @@ public final class RequestTimer {
         }
         Placement winner = task.hasPreparation() ? task.getPreparation().getWinner() : task.getPlacement();
         boolean travelling =
-                Checkpoints.hasBlob(task.getCheckpoint()) && (winner.getPrepared() || winner.getConfirmed());
-        if (travelling || MoveState.of(task) instanceof MoveState.Prepared) {
+                Checkpoints.hasBlob(task.getCheckpoint()) && (winner.getCommitted() || winner.getConfirmed());
+        if (travelling || (task.hasPreparation() && winner.getCommitted())) {
             origin.answerUnstarted(task, Start.PREPARING);
         } else if (context.getNowNanos() >= deadline.faultyStartNanos() && isFaultSuspected(winner)) {
             origin.answerUnstarted(task, Start.FAULT);
         } else if (context.getNowNanos() >= deadline.startNanos()) {
-            origin.answerUnstarted(task, winner.getPrepared() ? Start.PREPARING : Start.FAULT);
+            origin.answerUnstarted(task, winner.getCommitted() ? Start.PREPARING : Start.FAULT);
         }
     }
 

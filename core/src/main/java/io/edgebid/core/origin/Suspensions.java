@@ -1,5 +1,9 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.origin.MoveState.CuttingOver;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.model.Readiness;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
@@ -59,8 +63,8 @@ final class Suspensions {
         }
     }
 
-    /** Places the task if it runs nowhere, and otherwise asks its host to suspend it. */
-    void handOver(Move move, Placement awarded) {
+    /** Places the task if it runs nowhere, and otherwise has the winner prepare it or its host suspend it. */
+    void handOver(Move move, Placement awarded, Readiness readiness) {
         Placement winner = awarded.toBuilder().setCause(move.demand.cause()).build();
         TaskRecord task = moves.getTask(move);
         RefusalReason reason = context.getAge(move.startNanos) >= Timing.SUSPENSION_DEADLINE
@@ -69,38 +73,70 @@ final class Suspensions {
         if (reason != null) {
             origin.releaseHold(move.spec.getId(), winner);
             moves.refuse(move, reason, List.of());
-        } else if (task.hasPlacement()) {
-            Suspending suspending = new Suspending(
-                    winner,
-                    Math.max(move.startNanos + Timing.PREPARATION_DEADLINE, context.getNowNanos() + MIN_STOP_TIMEOUT));
-            move.setState(suspending);
-            if (move.request != null) {
-                // Otherwise tasks that are slow to stop would keep the rest of a large shed in the queue.
-                requests.getAdmission()
-                        .release(
-                                move.request.getIdempotencyKey(),
-                                Answer.newBuilder().setRttMs(winner.getRttMs()).build());
-            }
-            context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
-            context.schedule(isOnAbsentMachine(task) ? 0 : SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
-        } else {
+        } else if (!task.hasPlacement()) {
             place(move, task.toBuilder(), winner);
+        } else if (!readiness.preparationRequired() || !tryPrepare(move, task, winner, readiness.readyNanos())) {
+            suspend(move, task, winner);
         }
+    }
+
+    /** Returns whether the winner now prepares the task. */
+    private boolean tryPrepare(Move move, TaskRecord task, Placement winner, long readyNanos) {
+        Preparations preparations = origin.getPreparations();
+        MoveCause cause = move.demand.cause();
+        long nowNanos = context.getNowNanos();
+        // An owed move may be overdue, but its task is not stopped unprepared for a site that has failed to prepare it.
+        long cutoverNanos = move.request == null
+                        && cause == task.getOwedMove().getCause()
+                        && preparations.getFailedWinners().containsSite(move.spec.getId(), winner.getSite())
+                ? Math.max(move.cutoverNanos, nowNanos + Cutovers.getDefaultMaxPreparation(cause))
+                : move.cutoverNanos;
+        // Another task waits for the room, which it should not do for a cutover that is forced anyway.
+        long minDurationNanos = cause == MoveCause.MOVE_CAUSE_MAKE_ROOM ? readyNanos : 0;
+        boolean absent = isOnAbsentMachine(task);
+        if (nowNanos + minDurationNanos >= cutoverNanos
+                || !(task.getPlacement().getReady() || absent)
+                || !origin.isSettled(task)
+                || !preparations.canKeepRunning(task, winner)) {
+            return false;
+        }
+        moves.accept(move, new Preparing(winner), winner);
+        TaskRecord preparing = origin.getDriver().start(task, winner, move.describeRequest(), cutoverNanos);
+        if (absent) {
+            // The winner prepares while the machine's lease runs out.
+            preparations.startCutover(preparing, /* forced= */ false);
+        }
+        return true;
+    }
+
+    private void suspend(Move move, TaskRecord task, Placement winner) {
+        move.setState(new Suspending(
+                winner,
+                Math.max(move.startNanos + Timing.PREPARATION_DEADLINE, context.getNowNanos() + MIN_STOP_TIMEOUT)));
+        if (move.request != null) {
+            // Otherwise tasks that are slow to stop would keep the rest of a large shed in the queue.
+            requests.getAdmission()
+                    .release(
+                            move.request.getIdempotencyKey(),
+                            Answer.newBuilder().setRttMs(winner.getRttMs()).build());
+        }
+        context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
+        context.schedule(isOnAbsentMachine(task) ? 0 : SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
     }
 
     /** Repeats the suspend until the host has reported, or the move is prepared or overdue. */
     private void reviewSuspension(Move move) {
-        if (!(move.getState() instanceof Suspending(Placement winner, long prepareNanos))) {
+        if (!(move.getState() instanceof Suspending(Placement winner, long commitNanos))) {
             return;
         }
         TaskRecord task = moves.getTask(move);
         long nowNanos = context.getNowNanos();
         long overdueNanos = move.startNanos + Timing.SUSPENSION_DEADLINE;
-        long dueNanos = Math.min(prepareNanos, overdueNanos);
+        long dueNanos = Math.min(commitNanos, overdueNanos);
         // A site limits each origin's holds, so these would keep the rest of a burst out for a whole second.
         boolean obstructing = heldDeclineNanosBySite.getOrDefault(winner.getSite(), Timing.NEVER) >= move.startNanos;
         boolean due = nowNanos >= dueNanos || isOnAbsentMachine(task);
-        if (!validate(move, task, winner) || ((due || obstructing) && tryPrepare(move, /* early= */ !due))) {
+        if (!validate(move, task, winner) || ((due || obstructing) && tryCommitWinner(move, /* early= */ !due))) {
             return;
         }
         if (!task.hasPlacement()) {
@@ -121,17 +157,17 @@ final class Suspensions {
     }
 
     /** Returns whether the move was waiting for a stop, and is now decided. After a pause of this leader it is too late. */
-    boolean tryPrepare(Move move, boolean early) {
+    boolean tryCommitWinner(Move move, boolean early) {
         TaskRecord task = moves.getTask(move);
         if (!(move.getState() instanceof Suspending(Placement winner, long _))
                 || context.getAge(move.startNanos) >= Timing.START_DEADLINE
                 || !origin.isSettled(task)
                 || findRefusalReason(move, task, winner) != null
-                || !origin.getPreparations().canPrepare(task, move.request != null)) {
+                || !origin.getPreparations().canCommitWinner(task, move.request != null)) {
             return false;
         }
-        moves.accept(move, new Preparing(winner), winner);
-        origin.getPreparations().prepareWinner(task, winner, move.describeRequest(), early);
+        moves.accept(move, new CuttingOver(winner), winner);
+        origin.getPreparations().commitWinner(task, winner, move.describeRequest(), early);
         return true;
     }
 
@@ -194,7 +230,7 @@ final class Suspensions {
     /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */
     boolean isBlockedByMachine(Move move, TaskRecord task) {
         return isOnSilentMachine(task)
-                && (move.request == null || !origin.getPreparations().canPrepare(task, /* requested= */ true));
+                && (move.request == null || !origin.getPreparations().canCommitWinner(task, /* requested= */ true));
     }
 
     /** Unlike a machine that is only slow, this one is not worth waiting for before the move is prepared. */

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.proto.Preparation;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.proto.Placement;
@@ -39,6 +40,15 @@ public final class TaskViews {
         }
         if (task.hasOwedMove()) {
             view.setDelayedMove(task.getOwedMove().getCause()).setPreparing(TaskCounts.isPreparing(task));
+        }
+        if (task.hasPreparation()) {
+            Preparation preparation = task.getPreparation();
+            view.getMoveBuilder()
+                    .setSite(preparation.getWinner().getSite())
+                    .setMachine(preparation.getWinner().getMachine())
+                    .setCause(preparation.getWinner().getCause())
+                    .setSourceRunning(preparation.getSourceRunning())
+                    .setForced(preparation.getForced());
         }
         return view.build();
     }

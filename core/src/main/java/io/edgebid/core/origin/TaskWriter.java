@@ -34,6 +34,9 @@ final class TaskWriter {
     }
 
     TaskRecord saveTask(TaskRecord.Builder builder) {
+        if (!builder.getPreparation().getSourceRunning() && !builder.hasOwedMove()) {
+            builder.clearCutoverDeadline();
+        }
         forwarding.update(builder);
         TaskRecord task = builder.build();
         TaskRecord previous =

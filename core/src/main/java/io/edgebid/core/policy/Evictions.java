@@ -1,5 +1,7 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.proto.MoveNotice;
+import io.edgebid.core.model.Cutovers;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.host.ExecutionSupervisor;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * site has won it, so a lost, repeated or refused eviction stops nothing.
  */
 public final class Evictions {
-    /** By then the origin has refused, or has asked for the stop. */
+    /** By then the origin has refused, has sent a notice, or has asked for the stop. */
     private static final long REPLY_TIMEOUT = Timing.fromMillis(2000);
 
     private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
@@ -39,6 +41,9 @@ public final class Evictions {
     private static final int MAX_BACKGROUND_COUNT = 32;
 
     private record OpenEviction(MoveCause cause, long sentNanos) {}
+
+    /** A winner is preparing the task, which stops by {@code cutoverNanos}. */
+    private record Notice(long cutoverNanos, long receivedNanos) {}
 
     /** Includes the cause, since a move that makes room may use capacity that a background move was denied. */
     private record FailureKey(long holdId, MoveCause cause) {}
@@ -51,6 +56,7 @@ public final class Evictions {
     private final ExecutionSupervisor supervisor;
     private final ReservationTable reservations;
     private final Map<Long, OpenEviction> openByHoldId = new LinkedHashMap<>();
+    private final Map<Long, Notice> noticesByHoldId = new HashMap<>();
     private final Map<FailureKey, Failure> failures = new LinkedHashMap<>();
 
     public Evictions(LeaderContext context, PeerTable peers, MovePlanner planner, ExecutionSupervisor supervisor) {
@@ -68,8 +74,25 @@ public final class Evictions {
         }
     }
 
-    /** Removes the entries of tasks that have left, and times out the evictions that got no reply. */
+    public void handleNotice(String origin, MoveNotice notice) {
+        Reservation reservation = reservations.findByAttempt(origin, notice.getAttempt());
+        if (reservation != null) {
+            long nowNanos = context.getNowNanos();
+            noticesByHoldId.put(reservation.getHoldId(), new Notice(nowNanos + notice.getRemainingNanos(), nowNanos));
+            OpenEviction open = openByHoldId.remove(reservation.getHoldId());
+            if (open != null) {
+                failures.remove(new FailureKey(reservation.getHoldId(), open.cause()));
+            }
+        }
+    }
+
+    /** Removes the entries of tasks that have left or whose winner is lost, and times out the evictions that got no reply. */
     public void tick() {
+        noticesByHoldId.entrySet().removeIf(entry -> {
+            Reservation reservation = reservations.findByHoldId(entry.getKey());
+            return reservation == null
+                    || (context.getAge(entry.getValue().receivedNanos()) > Timing.READINESS_TIMEOUT && !isLeaving(reservation));
+        });
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
         openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
         new LinkedHashMap<>(openByHoldId).forEach((holdId, open) -> {
@@ -84,20 +107,32 @@ public final class Evictions {
     }
 
     void evict(Reservation reservation, MoveCause cause) {
+        evict(reservation, cause, getDefaultCutoverNanos(cause));
+    }
+
+    /** The task stops by {@code cutoverNanos} if it has a winner, also one that is preparing it already. */
+    void evict(Reservation reservation, MoveCause cause, long cutoverNanos) {
         openByHoldId.put(reservation.getHoldId(), new OpenEviction(cause, context.getNowNanos()));
         context.send(
                 reservation.getOrigin(),
                 SiteMessage.newBuilder()
                         .setEviction(Eviction.newBuilder()
                                 .setAttempt(ReservationTable.toAttempt(reservation))
+                                .setMaxPreparationNanos(Math.max(0, cutoverNanos - context.getNowNanos()))
                                 .setCause(cause)));
     }
 
     /** Returns whether asking is worthwhile. Only its origin knows whether a foreign task is in its cooldown. */
     boolean isEvictable(Reservation reservation, MoveCause cause) {
+        return isEvictable(reservation, cause, getDefaultCutoverNanos(cause));
+    }
+
+    /** The same for a task that must stop by {@code cutoverNanos}, which a move in progress may not ensure. */
+    boolean isEvictable(Reservation reservation, MoveCause cause, long cutoverNanos) {
         Failure failure = failures.get(new FailureKey(reservation.getHoldId(), cause));
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
-                || isOpen(reservation)
+                || openByHoldId.containsKey(reservation.getHoldId())
+                || stopsBy(reservation.getHoldId(), cutoverNanos)
                 || supervisor.isStopping(reservation)
                 || supervisor.isRelocating(reservation)
                 || (failure != null && context.getAge(failure.timeNanos()) < failure.retryDelayNanos())) {
@@ -110,12 +145,14 @@ public final class Evictions {
                 context.getLedger().getTasks().findById(reservation.getSpec().getId());
         // A checkpoint that is too large may stay so, and the drain then lists the refusal.
         return task != null
-                && (planner.findObstacle(task, cause) == null
+                && (task.getPreparation().getSourceRunning()
+                        || planner.findObstacle(task, cause) == null
                         || (cause == MoveCause.MOVE_CAUSE_DRAIN && Checkpoints.isTooLarge(task.getCheckpointError())));
     }
 
+    /** Returns whether the origin is looking for the task's winner, or that winner is preparing. */
     boolean isOpen(Reservation reservation) {
-        return openByHoldId.containsKey(reservation.getHoldId());
+        return openByHoldId.containsKey(reservation.getHoldId()) || noticesByHoldId.containsKey(reservation.getHoldId());
     }
 
     /** Returns whether the task is stopping or has stopped for a move. */
@@ -145,12 +182,14 @@ public final class Evictions {
         failures.keySet().removeIf(key -> key.cause() == cause);
     }
 
-    /** Returns what the open evictions, and the tasks that are stopping for other moves, will free. */
-    ResourcesByMachine sumLeaving() {
+    /** Returns what the open evictions will free, and the other moves that stop as soon as one for {@code cause}. */
+    ResourcesByMachine sumLeaving(MoveCause cause) {
         Resources total = Resources.ZERO;
         Map<Integer, Resources> byMachine = new HashMap<>();
         Set<Long> holdIds = new HashSet<>(openByHoldId.keySet());
         supervisor.listSuspending().forEach(reservation -> holdIds.add(reservation.getHoldId()));
+        long cutoverNanos = getDefaultCutoverNanos(cause);
+        noticesByHoldId.keySet().stream().filter(holdId -> stopsBy(holdId, cutoverNanos)).forEach(holdIds::add);
         for (long holdId : holdIds) {
             Reservation reservation = reservations.findByHoldId(holdId);
             if (reservation != null) {
@@ -166,6 +205,16 @@ public final class Evictions {
     Resources computeRelief(Reservation reservation) {
         TaskSpec spec = reservation.getSpec();
         return context.isLocal(reservation.getOrigin()) ? Resources.computeNetOfForwarding(spec) : Resources.of(spec);
+    }
+
+    /** An eviction and its notice each take time, so the origin's deadline is somewhat later than the one asked for. */
+    private boolean stopsBy(long holdId, long cutoverNanos) {
+        Notice notice = noticesByHoldId.get(holdId);
+        return notice != null && notice.cutoverNanos() <= Math.max(cutoverNanos, context.getNowNanos()) + Timing.HANDOVER_BUDGET;
+    }
+
+    private long getDefaultCutoverNanos(MoveCause cause) {
+        return context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause);
     }
 
     private boolean isOverdue(OpenEviction open) {

@@ -1,5 +1,7 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.origin.PreparationDriver;
+import io.edgebid.core.model.Cutovers;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
@@ -50,14 +52,16 @@ public final class MovePlanner {
     private final LeaderContext context;
     private final PeerTable peers;
     private final MoveCoordinator moves;
+    private final PreparationDriver preparations;
     private final TaskTable tasks;
     private final ClaimSender claims;
     private Map<String, Long> dueNanosByTaskId = Map.of();
 
-    public MovePlanner(LeaderContext context, PeerTable peers, MoveCoordinator moves, ClaimSender claims) {
+    public MovePlanner(LeaderContext context, PeerTable peers, MoveCoordinator moves, PreparationDriver preparations, ClaimSender claims) {
         this.context = context;
         this.peers = peers;
         this.moves = moves;
+        this.preparations = preparations;
         this.claims = claims;
         this.tasks = context.getLedger().getTasks();
     }
@@ -75,9 +79,16 @@ public final class MovePlanner {
             refuse.accept(RefusalReason.REFUSAL_REASON_TASK_BUSY);
             return;
         }
+        long cutoverNanos = context.getNowNanos()
+                + (eviction.hasMaxPreparationNanos()
+                        ? eviction.getMaxPreparationNanos()
+                        : Cutovers.getDefaultMaxPreparation(eviction.getCause()));
+        if (preparations.advanceDeadline(task, cutoverNanos)) {
+            return;
+        }
         RefusalReason obstacle = findObstacle(task, eviction.getCause());
         if (obstacle == null) {
-            moves.relocate(task, eviction.getCause(), refuse);
+            moves.relocate(task, eviction.getCause(), cutoverNanos, refuse);
         } else {
             refuse.accept(obstacle);
         }
@@ -98,6 +109,10 @@ public final class MovePlanner {
                 afterEach.run();
                 // Aligned, so that waiting tasks compete for new room in priority order.
                 dueNanos = (nowNanos / RETRY_INTERVAL + 1) * RETRY_INTERVAL;
+            } else if (dueNanos <= nowNanos && move.cause() == MoveCause.MOVE_CAUSE_LATENCY) {
+                // A return or a drain that is being prepared could otherwise keep it over its limit for minutes.
+                preparations.advanceDeadline(task, nowNanos + Cutovers.getDefaultMaxPreparation(move.cause()));
+                afterEach.run();
             }
             nextDueNanos.put(taskId, dueNanos);
         }

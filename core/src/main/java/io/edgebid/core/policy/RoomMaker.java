@@ -85,7 +85,7 @@ public final class RoomMaker {
         waiters.sort(Comparator.comparing(waiter -> waiter.spec, Demand.URGENCY_ORDER));
         claims.clearEvictionClaims();
         EvictionChoice choice = evictions.startChoice();
-        ResourcesByMachine leaving = evictions.sumLeaving();
+        ResourcesByMachine leaving = evictions.sumLeaving(MoveCause.MOVE_CAUSE_MAKE_ROOM);
         boolean evicted = false;
         int waitingCount = 0;
         for (Waiter waiter : waiters) {
@@ -103,7 +103,7 @@ public final class RoomMaker {
             if (evicting) {
                 evicted = true;
                 // Not before afterEach, in which this site may refuse to move its own tasks.
-                leaving = evictions.sumLeaving();
+                leaving = evictions.sumLeaving(MoveCause.MOVE_CAUSE_MAKE_ROOM);
             }
         }
         waiters.removeIf(waiter -> waiter.move.isClosed());
@@ -112,7 +112,8 @@ public final class RoomMaker {
 
     private boolean startPlan(Waiter waiter, Plan plan) {
         claims.addEvictionClaim(plan.machine(), Resources.of(waiter.spec));
-        plan.evicted().forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM));
+        long cutoverNanos = waiter.move.getDemand().deadlineNanos() - Timing.HANDOVER_BUDGET;
+        plan.evicted().forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM, cutoverNanos));
         if (plan.evicted().isEmpty()) {
             return false;
         }

@@ -80,7 +80,7 @@ public final class Shedder {
         List<Reservation> chosen = chooseEvictions(candidates, computeRemainingExcess());
         capacity.setOverloaded(aboveHigh
                 || !chosen.isEmpty()
-                || !evictions.sumLeaving().total().isZero());
+                || !evictions.sumLeaving(MoveCause.MOVE_CAUSE_WATERMARK).total().isZero());
         for (Reservation reservation : chosen) {
             if (evictions.canStartBackground()) {
                 evictions.evict(reservation, MoveCause.MOVE_CAUSE_WATERMARK);
@@ -144,7 +144,7 @@ public final class Shedder {
 
     private Resources computeRemainingExcess() {
         return computeExcess(context.getSite().policy().findLowWatermark())
-                .getExcessOver(evictions.sumLeaving().total());
+                .getExcessOver(evictions.sumLeaving(MoveCause.MOVE_CAUSE_WATERMARK).total());
     }
 
     private Resources computeExcess(@Nullable Double watermark) {

@@ -1,5 +1,6 @@
 package io.edgebid.node.validation;
 
+import io.edgebid.core.model.Cutovers;
 import static java.util.Map.entry;
 
 import com.google.protobuf.Descriptors.EnumDescriptor;
@@ -75,6 +76,7 @@ final class FrameRules {
             entry(".failure_count", new Range(0, INT32_RANGE.max(), true)),
             entry(".duration_ms", new Range(0, 1_000L * ApiLimits.MAX_DURATION_S)),
             entry(".latency_limit_ms", new Range(0, ApiLimits.MAX_LATENCY_LIMIT_MS)),
+            entry(".max_preparation_nanos", new Range(0, Cutovers.MAX_PREPARATION, true)),
             entry(".age_nanos", new Range(0, Timing.RETENTION)),
             entry("BlobReference.size", new Range(0, Checkpoints.MAX_STATE_BYTES)),
             entry(".shed_task_count", new Range(0, ApiLimits.MAX_SHED_TASK_COUNT)),

@@ -104,7 +104,7 @@ enum FaultPoint {
             case CHECKPOINT_REQUEST -> CHECKPOINT_REQUEST;
             case CONFIRM -> CONFIRM;
             case SUSPEND -> SUSPEND;
-            case EVICTION -> EVICTION;
+            case EVICTION, MOVE_NOTICE -> EVICTION;
             case RELEASE, RELAYED_RELEASE -> RELEASE;
             case STATUS -> classifyStatus(message.getStatus());
             case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, BODY_NOT_SET -> PROBE;

@@ -180,6 +180,7 @@ final class NetworkFaults implements SimulationListener {
                     RELEASE,
                     STATUS,
                     EVICTION,
+                    MOVE_NOTICE,
                     EVICTION_REFUSAL,
                     RELAYED_RELEASE,
                     FAILURE_REPORT,

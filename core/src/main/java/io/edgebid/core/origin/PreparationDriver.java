@@ -1,0 +1,237 @@
+package io.edgebid.core.origin;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.CatchUp;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.MoveState.Preparing;
+import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.CheckpointRequest;
+import io.edgebid.core.proto.MoveNotice;
+import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.PreparationStatus;
+import io.edgebid.core.proto.Prepare;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskRecord;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each move from {@link Preparing} to its cutover: it passes checkpoints from the source to the winner until the
+ * winner has {@linkplain CatchUp caught up}. Only the deadline is durable, and a new leader starts the rounds again.
+ */
+public final class PreparationDriver {
+    /** The source forgets a move after {@link Timing#READINESS_TIMEOUT}, so it tolerates two lost notices. */
+    private static final long NOTICE_INTERVAL = Timing.READINESS_TIMEOUT / 4;
+
+    /** The progress of one winner. */
+    private static final class Transfer {
+        final long attemptId;
+        final CatchUp catchUp = new CatchUp();
+        long revision;
+        /** The checkpoint of {@link #revision}. */
+        Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+        /** 0 unless the source owes a checkpoint. */
+        long requestId;
+
+        long prepareDueNanos;
+        long requestDueNanos;
+        long noticeDueNanos = Timing.NEVER;
+
+        Transfer(long attemptId) {
+            this.attemptId = attemptId;
+        }
+    }
+
+    private final LeaderContext context;
+    private final HostInstructor hosts;
+    private final Preparations preparations;
+    private final TaskTable tasks;
+    private final Map<String, Transfer> transfersByTaskId = new HashMap<>();
+
+    PreparationDriver(LeaderContext context, HostInstructor hosts, Preparations preparations) {
+        this.context = context;
+        this.hosts = hosts;
+        this.preparations = preparations;
+        this.tasks = context.getLedger().getTasks();
+    }
+
+    /** Forces the cutovers that are due and repeats lost messages. Runs {@code afterEach} after each task. */
+    public void tick(Runnable afterEach) {
+        transfersByTaskId.keySet().removeIf(taskId -> findPreparing(taskId) == null);
+        for (TaskRecord listed : tasks.listPreparing()) {
+            TaskRecord task = findPreparing(listed.getSpec().getId());
+            if (task != null) {
+                reviewTask(task);
+                afterEach.run();
+            }
+        }
+    }
+
+    /** Returns whether a winner is preparing the task, and if so has its source stop by {@code cutoverNanos}. */
+    public boolean advanceDeadline(TaskRecord task, long cutoverNanos) {
+        if (!(MoveState.of(task) instanceof Preparing)) {
+            return false;
+        }
+        if (cutoverNanos < tasks.getCutoverNanos(task)) {
+            preparations.saveDeadline(task.toBuilder(), cutoverNanos);
+        }
+        sendNotice(task, getTransfer(task));
+        return true;
+    }
+
+    /** Commits the decision, and asks the winner to prepare. Returns the new record. */
+    TaskRecord start(TaskRecord task, Placement winner, @Nullable OpenRequest request, long cutoverNanos) {
+        TaskRecord preparing = preparations.startPreparation(task, winner, request, cutoverNanos);
+        sendNotice(preparing, getTransfer(preparing));
+        return preparing;
+    }
+
+    /** Repeats what the winner's previous leader may have lost. */
+    void handleLeaderChange(String site) {
+        for (TaskRecord task : tasks.listPreparingAt(site)) {
+            if (MoveState.of(task) instanceof Preparing) {
+                sendPrepare(task, getTransfer(task));
+            }
+        }
+    }
+
+    /** Call it once the record has the effects of the status. */
+    void handleWinnerStatus(PlacementStatus status, boolean stale) {
+        TaskRecord task = findPreparing(status.getAttempt().getTaskId());
+        if (task == null || stale) {
+            return;
+        }
+        Transfer transfer = getTransfer(task);
+        PreparationStatus preparation = status.getPreparation();
+        if (preparation.getAcceptedRevision() != transfer.revision) {
+            return;
+        }
+        transfer.prepareDueNanos = context.getNowNanos() + Timing.READINESS_TIMEOUT;
+        if (preparation.getPreparedRevision() != transfer.revision || transfer.requestId != 0) {
+            return;
+        }
+        long rttNanos = hosts.getRttNanos(task.getPlacement().getSite())
+                + hosts.getRttNanos(task.getPreparation().getWinner().getSite());
+        if (!preparation.getCatchUpRequired() || transfer.catchUp.isComplete(context.getNowNanos(), rttNanos)) {
+            preparations.startCutover(task, /* forced= */ false);
+        } else {
+            transfer.catchUp.startRound(context.getNowNanos());
+            transfer.requestId = context.generateId();
+            sendCheckpointRequest(task, transfer);
+        }
+    }
+
+    /** Call it once the record has the checkpoint of the status. */
+    void handleSourceStatus(PlacementStatus status, boolean stale) {
+        TaskRecord task = findPreparing(status.getAttempt().getTaskId());
+        if (task == null) {
+            return;
+        }
+        Transfer transfer = getTransfer(task);
+        if (!stale && !status.getProgressUnknown() && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY) {
+            // The source produces no results, so waiting would spare none.
+            preparations.startCutover(task, /* forced= */ false);
+        } else if (transfer.requestId != 0 && status.getCheckpointRequestId() == transfer.requestId) {
+            transfer.requestId = 0;
+            if (Checkpoints.hasSameState(task.getCheckpoint(), transfer.checkpoint)) {
+                preparations.startCutover(task, /* forced= */ false);
+            } else {
+                sendRevision(task, transfer, task.getCheckpoint());
+            }
+        }
+    }
+
+    private void reviewTask(TaskRecord task) {
+        long nowNanos = context.getNowNanos();
+        if (nowNanos >= tasks.getCutoverNanos(task)) {
+            preparations.startCutover(task, /* forced= */ true);
+            return;
+        }
+        Transfer transfer = getTransfer(task);
+        if (nowNanos >= transfer.prepareDueNanos) {
+            sendPrepare(task, transfer);
+        }
+        if (transfer.requestId != 0 && nowNanos >= transfer.requestDueNanos) {
+            sendCheckpointRequest(task, transfer);
+        }
+        if (nowNanos >= transfer.noticeDueNanos) {
+            sendNotice(task, transfer);
+        }
+    }
+
+    /** Sends the first revision if this leader has sent the winner none. */
+    private Transfer getTransfer(TaskRecord task) {
+        Placement winner = task.getPreparation().getWinner();
+        Transfer transfer = transfersByTaskId.get(task.getSpec().getId());
+        if (transfer == null || transfer.attemptId != winner.getAttemptId()) {
+            transfer = new Transfer(winner.getAttemptId());
+            transfersByTaskId.put(task.getSpec().getId(), transfer);
+            // A revision waits for its blob, so the one that starts the model's load has none.
+            Checkpoint stored = task.getCheckpoint();
+            sendRevision(task, transfer, winner.getCommitted() ? stored : stored.toBuilder().clearBlob().build());
+        }
+        return transfer;
+    }
+
+    private void sendRevision(TaskRecord task, Transfer transfer, Checkpoint checkpoint) {
+        transfer.revision = context.generateId();
+        transfer.checkpoint = checkpoint;
+        sendPrepare(task, transfer);
+    }
+
+    /** Once the capacity is committed, each lease renewal acknowledges the revision. */
+    private void sendPrepare(TaskRecord task, Transfer transfer) {
+        if (transfer.checkpoint.hasBlob() && !Checkpoints.hasSameState(transfer.checkpoint, task.getCheckpoint())) {
+            // A blob that the record no longer names may be deleted.
+            sendRevision(task, transfer, task.getCheckpoint());
+            return;
+        }
+        Placement winner = task.getPreparation().getWinner();
+        transfer.prepareDueNanos = context.getNowNanos()
+                + (winner.getCommitted() ? Timing.READINESS_TIMEOUT : hosts.getResendDelay(winner.getSite()));
+        hosts.sendPrepare(
+                task,
+                winner,
+                Prepare.newBuilder()
+                        .setRevision(transfer.revision)
+                        .setCheckpoint(transfer.checkpoint)
+                        .setParameters(task.getSpec().getParameters()));
+    }
+
+    private void sendCheckpointRequest(TaskRecord task, Transfer transfer) {
+        String source = task.getPlacement().getSite();
+        transfer.requestDueNanos = context.getNowNanos() + hosts.getResendDelay(source);
+        context.send(
+                source,
+                SiteMessage.newBuilder()
+                        .setCheckpointRequest(CheckpointRequest.newBuilder()
+                                .setAttempt(toSourceAttempt(task))
+                                .setId(transfer.requestId)));
+    }
+
+    private void sendNotice(TaskRecord task, Transfer transfer) {
+        transfer.noticeDueNanos = context.getNowNanos() + NOTICE_INTERVAL;
+        context.send(
+                task.getPlacement().getSite(),
+                SiteMessage.newBuilder()
+                        .setMoveNotice(MoveNotice.newBuilder()
+                                .setAttempt(toSourceAttempt(task))
+                                .setRemainingNanos(Math.max(0, tasks.getCutoverNanos(task) - context.getNowNanos()))));
+    }
+
+    private @Nullable TaskRecord findPreparing(String taskId) {
+        TaskRecord task = tasks.findById(taskId);
+        return task != null && MoveState.of(task) instanceof Preparing ? task : null;
+    }
+
+    private static Attempt toSourceAttempt(TaskRecord task) {
+        return Placements.toAttempt(task.getSpec().getId(), task.getPlacement());
+    }
+}
