@@ -4,8 +4,14 @@ import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 
 /** What a {@link TaskEvent} reports. */
 public enum EventType {
-    /** The origin committed a move to {@code site}. The task has not started there yet. */
+    /** The origin committed a move to {@code site}. With a {@code delay}, the task has not stopped at its source. */
     PLACED,
+    /** The source of a placement with a {@code delay} is asked to stop. */
+    CUTOVER,
+    /** That source has stopped, and the task is pending at {@code site}. */
+    HANDED_OVER,
+    /** The winner of a placement with a {@code delay} is dropped, for the reason in {@code detail}. */
+    PREPARATION_ABORTED,
     /** An execution started under a higher fencing token: after a move, or as a restart within its site. */
     STARTED,
     /** The task can produce results, from now on or again. */

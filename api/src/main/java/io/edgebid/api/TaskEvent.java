@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param time RFC 3339, by the wall clock of the leader; for display only
  * @param waitMs since the request was first sent; on a refusal, and on the start that completes a move
  * @param reason why a move was refused, or for a gap, {@code expired} or {@code unknown_cursor}
- * @param detail why an execution failed or is not ready, a checkpoint was dropped, or a machine is quarantined
+ * @param detail why an execution failed or is not ready, a checkpoint or a winner was dropped, or a machine is quarantined
  * @param failureCount the task's consecutive failed executions, including this one
  * @param slots those that a quarantine concerns; null for the whole machine
+ * @param delay {@code preparing} on a placement whose task has not stopped at its source
+ * @param forced on a cutover: whether its deadline came before the winner was prepared
  */
 public record TaskEvent(
         EventType type,
@@ -29,7 +31,9 @@ public record TaskEvent(
         @Nullable Move move,
         @Nullable String detail,
         @Nullable Integer failureCount,
-        @Nullable List<Integer> slots) {
+        @Nullable List<Integer> slots,
+        @Nullable String delay,
+        @Nullable Boolean forced) {
     /** The cursor that precedes the oldest retained event. */
     public static final String FIRST_CURSOR = "0";
 
@@ -83,6 +87,7 @@ public record TaskEvent(
 
     /** Creates a gap or a heartbeat. */
     public static TaskEvent createMarker(EventType type, String cursor, String time, @Nullable String reason) {
-        return new TaskEvent(type, cursor, time, null, null, null, null, null, null, reason, null, null, null, null);
+        return new TaskEvent(
+                type, cursor, time, null, null, null, null, null, null, reason, null, null, null, null, null, null);
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hostUnreachableSince RFC 3339; null unless the origin has lost contact with {@code site}
  * @param delay why {@code delayedMove} has not started, as in {@link PlacementAnswer}
  * @param delayedMove the acknowledged {@code submission}, {@code offload} or {@code recall} that has not started yet
+ * @param move from the decision of a move, whatever its cause, until the task has stopped at {@code site}
  * @param endpoint where its process accepts its stream, while it runs
  * @param failureCount its consecutive failed executions, at any site
  * @param checkpointError why its latest checkpoint was not stored
@@ -33,6 +34,7 @@ public record TaskStatus(
         @Nullable String hostUnreachableSince,
         @Nullable String delay,
         @Nullable String delayedMove,
+        @Nullable Move move,
         @Nullable String endpoint,
         int failureCount,
         @Nullable String lastFailure,
@@ -52,4 +54,17 @@ public record TaskStatus(
         @Nullable List<String> allowedDistricts,
 
         @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
-        OnOriginUnreachable onOriginUnreachable) {}
+        OnOriginUnreachable onOriginUnreachable) {
+    /**
+     * A move to {@code site} and {@code machine}.
+     *
+     * @param phase {@link #PREPARING} or {@link #CUTOVER}
+     * @param forced the cutover's deadline came before the winner was prepared
+     */
+    public record Move(String cause, String site, int machine, String phase, boolean forced) {
+        /** The task runs at its source, while the winner loads the model and restores its state. */
+        public static final String PREPARING = "preparing";
+        /** The source is asked to stop. */
+        public static final String CUTOVER = "cutover";
+    }
+}

@@ -141,6 +141,8 @@ class BrowserTest {
                 null,
                 "no heartbeat",
                 null,
+                null,
+                null,
                 null);
         Map<String, Object> bodiesByPath = Map.of(
                 "/v1/site",

@@ -12,6 +12,7 @@ import io.edgebid.api.EventFilter;
 import io.edgebid.api.GuestListing;
 import io.edgebid.api.HoldListing;
 import io.edgebid.api.MachineListing;
+import io.edgebid.api.MoveRequest;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.NodeInfo;
 import io.edgebid.api.PeerListing;
@@ -101,12 +102,23 @@ public final class SiteClient {
     }
 
     public CompletableFuture<PlacementAnswer> offloadTask(String taskId, String idempotencyKey) {
-        return requestPlacement(taskId, formatTaskTarget(taskId, "/offload"), null, idempotencyKey);
+        return offloadTask(taskId, null, idempotencyKey);
+    }
+
+    /** {@code maxPreparationS} is as in {@link MoveRequest}. */
+    public CompletableFuture<PlacementAnswer> offloadTask(
+            String taskId, @Nullable Double maxPreparationS, String idempotencyKey) {
+        return requestMove(taskId, "/offload", maxPreparationS, idempotencyKey);
     }
 
     /** Moves a task back to this site, its origin. */
     public CompletableFuture<PlacementAnswer> recallTask(String taskId, String idempotencyKey) {
-        return requestPlacement(taskId, formatTaskTarget(taskId, "/recall"), null, idempotencyKey);
+        return recallTask(taskId, null, idempotencyKey);
+    }
+
+    public CompletableFuture<PlacementAnswer> recallTask(
+            String taskId, @Nullable Double maxPreparationS, String idempotencyKey) {
+        return requestMove(taskId, "/recall", maxPreparationS, idempotencyKey);
     }
 
     /** Starts or ends the drain of {@code machine}, or of the whole site if that is null. */
@@ -125,7 +137,13 @@ public final class SiteClient {
     }
 
     public CompletableFuture<ShedAnswer> shedTasks(int taskCount, String idempotencyKey) {
-        return callLeader(POST, "/v1/shed", new ShedRequest(taskCount), idempotencyKey, ShedAnswer.class);
+        return shedTasks(taskCount, null, idempotencyKey);
+    }
+
+    public CompletableFuture<ShedAnswer> shedTasks(
+            int taskCount, @Nullable Double maxPreparationS, String idempotencyKey) {
+        return callLeader(
+                POST, "/v1/shed", new ShedRequest(taskCount, maxPreparationS), idempotencyKey, ShedAnswer.class);
     }
 
     public CompletableFuture<TaskStatus> cancelTask(String taskId) {
@@ -260,6 +278,12 @@ public final class SiteClient {
                     return appendRefusalPages(
                             new RefusalListing(listing.refusals(), page.nextAfter(), retainedSince), bounds);
                 });
+    }
+
+    private CompletableFuture<PlacementAnswer> requestMove(
+            String taskId, String suffix, @Nullable Double maxPreparationS, String idempotencyKey) {
+        MoveRequest body = maxPreparationS == null ? null : new MoveRequest(maxPreparationS);
+        return requestPlacement(taskId, formatTaskTarget(taskId, suffix), body, idempotencyKey);
     }
 
     private CompletableFuture<PlacementAnswer> requestPlacement(

@@ -24,6 +24,8 @@ final class EventFormatter {
                 + (move == null ? "" : formatField("cause", move.cause()) + formatField("from_site", move.fromSite()))
                 + formatField("site", event.site())
                 + formatField("machine", event.machine())
+                + formatField("delay", event.delay())
+                + formatField("forced", event.forced())
                 + formatField("fencing_token", event.fencingToken())
                 + formatField("endpoint", event.endpoint())
                 + (move == null

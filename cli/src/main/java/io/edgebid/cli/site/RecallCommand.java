@@ -9,13 +9,14 @@ import picocli.CommandLine.Parameters;
         name = "recall",
         description = "Moves a task back to its origin now. If refused, it keeps running where it is.",
         footer = {"%nExample:", "  edgebid recall gate-7 --dir runs/city --site site-000"})
-public final class RecallCommand extends IdempotentCommand {
+public final class RecallCommand extends MoveCommand {
     @Parameters(paramLabel = "TASK", description = "Task id.")
     private String taskId;
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        return reportAnswer(
-                connectToSite(transport).recallTask(taskId, idempotencyKey).join());
+        return reportAnswer(connectToSite(transport)
+                .recallTask(taskId, maxPreparationS, idempotencyKey)
+                .join());
     }
 }

@@ -105,6 +105,11 @@ final class ResultFormatter {
         if (task.delay() != null) {
             details.add(task.delayedMove() + " delayed (" + task.delay() + ")");
         }
+        TaskStatus.Move move = task.move();
+        if (move != null) {
+            details.add("%s to %s: %s%s"
+                    .formatted(move.cause(), move.site(), move.forced() ? "forced " : "", move.phase()));
+        }
         if (task.notReadyReason() != null) {
             details.add("not ready: " + task.notReadyReason());
         }

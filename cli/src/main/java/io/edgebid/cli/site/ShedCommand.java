@@ -15,14 +15,15 @@ import picocli.CommandLine.Parameters;
             "Exits with 3 if fewer were placed."
         },
         footer = {"%nExample:", "  edgebid shed 20 --dir runs/city --site site-000"})
-public final class ShedCommand extends IdempotentCommand {
+public final class ShedCommand extends MoveCommand {
     @Parameters(paramLabel = "COUNT", description = "Number of tasks.")
     private int taskCount;
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        ShedAnswer answer =
-                connectToSite(transport).shedTasks(taskCount, idempotencyKey).join();
+        ShedAnswer answer = connectToSite(transport)
+                .shedTasks(taskCount, maxPreparationS, idempotencyKey)
+                .join();
         printResult(answer, _ -> ResultFormatter.formatShedAnswer(answer, taskCount));
         if (answer.countOutcomes(Outcome.UNKNOWN) > 0) {
             return ExitCodes.UNKNOWN_OUTCOME;

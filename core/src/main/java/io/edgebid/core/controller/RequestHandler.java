@@ -1,8 +1,8 @@
 package io.edgebid.core.controller;
 
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
@@ -110,7 +110,11 @@ final class RequestHandler {
                         ? request.getMaxPreparationNanos()
                         : Cutovers.getDefaultMaxPreparation(cause));
         executePlacement(
-                caller, request, taskId, firstSentNanos, open -> moveTask(taskId, cause, open, firstSentNanos, cutoverNanos));
+                caller,
+                request,
+                taskId,
+                firstSentNanos,
+                open -> moveTask(taskId, cause, open, firstSentNanos, cutoverNanos));
     }
 
     private void executePlacement(

@@ -1,13 +1,13 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.origin.MoveState.CuttingOver;
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationResult;
+import io.edgebid.core.origin.MoveState.CuttingOver;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventKind;
@@ -45,7 +45,9 @@ public final class EventRecorder {
         recordChange(
                 EventKind.EVENT_KIND_PLACED,
                 move.task(),
-                describeLocation(winner).setPreparing(preparing).setMove(describeMove(move).setRttMs(winner.getRttMs())));
+                describeLocation(winner)
+                        .setPreparing(preparing)
+                        .setMove(describeMove(move).setRttMs(winner.getRttMs())));
         moveStartNanosByTaskId.put(move.task().getSpec().getId(), move.startNanos());
     }
 

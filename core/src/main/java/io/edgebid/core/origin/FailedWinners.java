@@ -35,7 +35,8 @@ final class FailedWinners {
                         .setMachine(winner.getMachine())
                         .build());
         // The count makes each version differ, so only the timer of the latest removes the entry.
-        FailureHistory updated = failures.setFailureCount(failures.getFailureCount() + 1).build();
+        FailureHistory updated =
+                failures.setFailureCount(failures.getFailureCount() + 1).build();
         failuresByTaskId.put(taskId, updated);
         context.schedule(PENALTY_DURATION, () -> failuresByTaskId.remove(taskId, updated));
     }

@@ -1,7 +1,5 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.origin.MoveState.Preparing;
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
@@ -9,6 +7,7 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
@@ -17,6 +16,7 @@ import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.negotiation.Refusals;
 import io.edgebid.core.origin.MoveState.AwaitingCapacity;
 import io.edgebid.core.origin.MoveState.Negotiating;
+import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Decline;
@@ -252,7 +252,11 @@ public final class MoveCoordinator {
                                 != task.getCheckpoint().hasBlob()
                 ? task.toBuilder().setCheckpoint(local.getCheckpoint()).build()
                 : task;
-        return Demand.ofTask(origin.getPreparations().getFailedWinners().applyPenalties(current), cause, context.getSiteId(), startNanos + Timing.DECISION_DEADLINE);
+        return Demand.ofTask(
+                origin.getPreparations().getFailedWinners().applyPenalties(current),
+                cause,
+                context.getSiteId(),
+                startNanos + Timing.DECISION_DEADLINE);
     }
 
     private void start(Move move) {

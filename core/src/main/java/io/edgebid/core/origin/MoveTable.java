@@ -1,11 +1,11 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.origin.MoveState.Done;
+import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.Placement;

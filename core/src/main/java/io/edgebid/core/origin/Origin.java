@@ -170,7 +170,9 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             long attemptId = task.getPlacement().getAttemptId();
             boolean inRange = attemptId > request.getAfterAttemptId()
                     && (!request.hasLastAttemptId() || attemptId <= request.getLastAttemptId());
-            if (inRange && (hosts.isSettled(task) || hosts.isRunningForMove(task)) && !listedAttemptIds.contains(attemptId)) {
+            if (inRange
+                    && (hosts.isSettled(task) || hosts.isRunningForMove(task))
+                    && !listedAttemptIds.contains(attemptId)) {
                 hosts.sendConfirm(task);
             }
         }

@@ -175,7 +175,12 @@ public final class PreparationDriver {
             transfersByTaskId.put(task.getSpec().getId(), transfer);
             // A revision waits for its blob, so the one that starts the model's load has none.
             Checkpoint stored = task.getCheckpoint();
-            sendRevision(task, transfer, winner.getCommitted() ? stored : stored.toBuilder().clearBlob().build());
+            sendRevision(
+                    task,
+                    transfer,
+                    winner.getCommitted()
+                            ? stored
+                            : stored.toBuilder().clearBlob().build());
         }
         return transfer;
     }

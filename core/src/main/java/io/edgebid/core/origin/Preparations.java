@@ -1,16 +1,15 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.proto.CutoverDeadline;
-import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.origin.TaskWriter.Start;
+import io.edgebid.core.proto.CutoverDeadline;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Preparation;
-import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,8 @@ final class Preparations {
                 if (!failure.isEmpty()) {
                     failedWinners.add(task.getSpec().getId(), winner);
                     // The winner did commit the capacity, so the request is placed and the origin owes the move.
-                    abortPreparation(answerPlaced(task.toBuilder(), Start.PREPARING).build(), AbortCause.ofFailure(failure));
+                    abortPreparation(
+                            answerPlaced(task.toBuilder(), Start.PREPARING).build(), AbortCause.ofFailure(failure));
                 } else if (!winner.getCommitted()) {
                     TaskRecord.Builder committed = task.toBuilder();
                     committed.getPreparationBuilder().getWinnerBuilder().setCommitted(true);

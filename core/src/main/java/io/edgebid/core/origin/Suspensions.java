@@ -1,21 +1,21 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.origin.MoveState.CuttingOver;
-import io.edgebid.core.proto.MoveCause;
-import io.edgebid.core.model.Readiness;
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.MoveState.CuttingOver;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;

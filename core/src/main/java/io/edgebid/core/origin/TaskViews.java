@@ -1,9 +1,9 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.proto.Preparation;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.Preparation;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;

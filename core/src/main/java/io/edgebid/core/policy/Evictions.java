@@ -1,13 +1,12 @@
 package io.edgebid.core.policy;
 
-import io.edgebid.core.proto.MoveNotice;
-import io.edgebid.core.model.Cutovers;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
@@ -15,6 +14,7 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Eviction;
 import io.edgebid.core.proto.EvictionRefusal;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.MoveNotice;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -91,7 +91,8 @@ public final class Evictions {
         noticesByHoldId.entrySet().removeIf(entry -> {
             Reservation reservation = reservations.findByHoldId(entry.getKey());
             return reservation == null
-                    || (context.getAge(entry.getValue().receivedNanos()) > Timing.READINESS_TIMEOUT && !isLeaving(reservation));
+                    || (context.getAge(entry.getValue().receivedNanos()) > Timing.READINESS_TIMEOUT
+                            && !isLeaving(reservation));
         });
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
         openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
@@ -152,7 +153,8 @@ public final class Evictions {
 
     /** Returns whether the origin is looking for the task's winner, or that winner is preparing. */
     boolean isOpen(Reservation reservation) {
-        return openByHoldId.containsKey(reservation.getHoldId()) || noticesByHoldId.containsKey(reservation.getHoldId());
+        return openByHoldId.containsKey(reservation.getHoldId())
+                || noticesByHoldId.containsKey(reservation.getHoldId());
     }
 
     /** Returns whether the task is stopping or has stopped for a move. */
@@ -189,7 +191,9 @@ public final class Evictions {
         Set<Long> holdIds = new HashSet<>(openByHoldId.keySet());
         supervisor.listSuspending().forEach(reservation -> holdIds.add(reservation.getHoldId()));
         long cutoverNanos = getDefaultCutoverNanos(cause);
-        noticesByHoldId.keySet().stream().filter(holdId -> stopsBy(holdId, cutoverNanos)).forEach(holdIds::add);
+        noticesByHoldId.keySet().stream()
+                .filter(holdId -> stopsBy(holdId, cutoverNanos))
+                .forEach(holdIds::add);
         for (long holdId : holdIds) {
             Reservation reservation = reservations.findByHoldId(holdId);
             if (reservation != null) {
@@ -210,7 +214,8 @@ public final class Evictions {
     /** An eviction and its notice each take time, so the origin's deadline is somewhat later than the one asked for. */
     private boolean stopsBy(long holdId, long cutoverNanos) {
         Notice notice = noticesByHoldId.get(holdId);
-        return notice != null && notice.cutoverNanos() <= Math.max(cutoverNanos, context.getNowNanos()) + Timing.HANDOVER_BUDGET;
+        return notice != null
+                && notice.cutoverNanos() <= Math.max(cutoverNanos, context.getNowNanos()) + Timing.HANDOVER_BUDGET;
     }
 
     private long getDefaultCutoverNanos(MoveCause cause) {

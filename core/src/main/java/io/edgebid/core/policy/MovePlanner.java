@@ -1,16 +1,16 @@
 package io.edgebid.core.policy;
 
-import io.edgebid.core.origin.PreparationDriver;
-import io.edgebid.core.model.Cutovers;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Placements;
+import io.edgebid.core.origin.PreparationDriver;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Eviction;
 import io.edgebid.core.proto.EvictionRefusal;
@@ -57,7 +57,12 @@ public final class MovePlanner {
     private final ClaimSender claims;
     private Map<String, Long> dueNanosByTaskId = Map.of();
 
-    public MovePlanner(LeaderContext context, PeerTable peers, MoveCoordinator moves, PreparationDriver preparations, ClaimSender claims) {
+    public MovePlanner(
+            LeaderContext context,
+            PeerTable peers,
+            MoveCoordinator moves,
+            PreparationDriver preparations,
+            ClaimSender claims) {
         this.context = context;
         this.peers = peers;
         this.moves = moves;

@@ -113,7 +113,8 @@ public final class RoomMaker {
     private boolean startPlan(Waiter waiter, Plan plan) {
         claims.addEvictionClaim(plan.machine(), Resources.of(waiter.spec));
         long cutoverNanos = waiter.move.getDemand().deadlineNanos() - Timing.HANDOVER_BUDGET;
-        plan.evicted().forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM, cutoverNanos));
+        plan.evicted()
+                .forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM, cutoverNanos));
         if (plan.evicted().isEmpty()) {
             return false;
         }

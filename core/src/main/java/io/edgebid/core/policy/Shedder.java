@@ -144,7 +144,8 @@ public final class Shedder {
 
     private Resources computeRemainingExcess() {
         return computeExcess(context.getSite().policy().findLowWatermark())
-                .getExcessOver(evictions.sumLeaving(MoveCause.MOVE_CAUSE_WATERMARK).total());
+                .getExcessOver(
+                        evictions.sumLeaving(MoveCause.MOVE_CAUSE_WATERMARK).total());
     }
 
     private Resources computeExcess(@Nullable Double watermark) {

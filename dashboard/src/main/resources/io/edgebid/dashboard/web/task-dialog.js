@@ -18,13 +18,14 @@ const EVENT_TONES = {
   host_unreachable: "critical",
   host_reachable: "good",
   checkpoint_dropped: "warning",
+  preparation_aborted: "warning",
 };
 const dialog = /** @type {HTMLDialogElement} */ (getElement("task"));
 let latestRequestNumber = 0;
 
 /** @param {TaskStatus} status */
 function listHealthFacts(status) {
-  const { host_unreachable_since: unreachableSince, delay, not_ready_reason: notReadyReason } = status;
+  const { host_unreachable_since: unreachableSince, delay, move, not_ready_reason: notReadyReason } = status;
   const hasEnded = ["completed", "cancelled"].includes(status.state);
   const readiness = status.ready ? "yes" : notReadyReason ? `no: ${notReadyReason}` : "no";
   /** @type {[string, string | null][]} */
@@ -32,6 +33,7 @@ function listHealthFacts(status) {
     ["Ready", hasEnded ? null : readiness],
     ["Host", unreachableSince && `unreachable since ${formatClockTime(Date.parse(unreachableSince))}`],
     ["Delay", delay && `${status.delayed_move} not yet started (${delay})`],
+    ["Move", move && `${move.cause} to ${move.site}: ${move.forced ? "forced " : ""}${move.phase}`],
     [
       "Failures",
       status.failure_count ? `${formatCount(status.failure_count)} in a row, last: ${status.last_failure}` : null,

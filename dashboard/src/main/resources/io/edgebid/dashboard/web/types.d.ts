@@ -163,6 +163,7 @@ interface TaskStatus {
   host_unreachable_since: string | null;
   delay: string | null;
   delayed_move: string | null;
+  move: { cause: string; site: string; machine: number; phase: string; forced: boolean } | null;
   failure_count: number;
   last_failure: string | null;
   checkpoint_error: string | null;

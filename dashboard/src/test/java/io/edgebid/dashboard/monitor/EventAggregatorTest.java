@@ -112,7 +112,9 @@ class EventAggregatorTest {
         String time = Instant.ofEpochMilli(eventTimeMs).toString();
         aggregator.recordEvent(
                 origin,
-                new TaskEvent(type, "1", time, task, host, null, null, null, waitMs, reason, move, null, null, null),
+                new TaskEvent(
+                        type, "1", time, task, host, null, null, null, waitMs, reason, move, null, null, null, null,
+                        null),
                 NOW_MS);
     }
 }

@@ -19,6 +19,7 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.MoveView;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.RequestError;
@@ -161,6 +162,7 @@ public final class ApiConversions {
                 task.getUnreachableSinceUnixMillis() == 0 ? null : formatTime(task.getUnreachableSinceUnixMillis()),
                 task.hasDelayedMove() ? toDelay(task.getPreparing()) : null,
                 task.hasDelayedMove() ? CAUSE_CODES.get(task.getDelayedMove()) : null,
+                task.hasMove() ? toMove(task.getMove()) : null,
                 emptyToNull(task.getEndpoint()),
                 task.getFailureCount(),
                 emptyToNull(task.getLastFailure()),
@@ -180,6 +182,15 @@ public final class ApiConversions {
 
     static OnOriginUnreachable toOnOriginUnreachable(boolean originLeaseRequired) {
         return originLeaseRequired ? OnOriginUnreachable.RETURN : OnOriginUnreachable.CONTINUE;
+    }
+
+    private static TaskStatus.Move toMove(MoveView move) {
+        return new TaskStatus.Move(
+                Objects.requireNonNull(CAUSE_CODES.get(move.getCause())),
+                move.getSite(),
+                move.getMachine(),
+                move.getSourceRunning() ? TaskStatus.Move.PREPARING : TaskStatus.Move.CUTOVER,
+                move.getForced());
     }
 
     public static Problem toProblem(RequestError error) {

@@ -73,6 +73,10 @@ public final class ApiRequest {
         return validateInput(() -> ApiLimits.checkName("id", new QueryStringDecoder(encodedId).path()));
     }
 
+    boolean hasBody() {
+        return body.length > 0;
+    }
+
     public <T> T parseBody(Class<T> type) {
         return validateInput(() -> Json.parse(body, type, "request body"));
     }

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.MoveRequest;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.RecoveryAnswer;
@@ -12,6 +13,7 @@ import io.edgebid.api.ShedRequest;
 import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.node.config.TokenFile.Role;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Defines each route of the API as a call on the node. */
 final class ApiRoutes {
@@ -53,15 +56,18 @@ final class ApiRoutes {
             router.addLeaderRoute(GET, path, (request, call) -> call.setGetTaskId(idParser.apply(request)));
             router.addLeaderRoute(DELETE, path, (request, call) -> call.setCancelTaskId(idParser.apply(request)));
             router.addLeaderRoute(
-                    POST, path + "/offload", (request, call) -> call.setOffloadTaskId(idParser.apply(request)));
+                    POST,
+                    path + "/offload",
+                    (request, call) -> setMoveOptions(request, call.setOffloadTaskId(idParser.apply(request))));
             router.addLeaderRoute(
-                    POST, path + "/recall", (request, call) -> call.setRecallTaskId(idParser.apply(request)));
+                    POST,
+                    path + "/recall",
+                    (request, call) -> setMoveOptions(request, call.setRecallTaskId(idParser.apply(request))));
         });
-        router.addLeaderRoute(
-                POST,
-                "/v1/shed",
-                (request, call) -> call.setShedTaskCount(
-                        request.parseBody(ShedRequest.class).taskCount()));
+        router.addLeaderRoute(POST, "/v1/shed", (request, call) -> {
+            ShedRequest shed = request.parseBody(ShedRequest.class);
+            setMaxPreparation(call.setShedTaskCount(shed.taskCount()), shed.maxPreparationS());
+        });
         PagedResponses listings = new PagedResponses(service, "application/json", readTimeout);
         router.addRoute(
                 GET,
@@ -114,6 +120,19 @@ final class ApiRoutes {
         call.setSubmit(ApiConversions.toSubmitTask(task));
         if (!TaskIds.isSafeInPath(task.id())) {
             call.setRejection(TaskIds.describeRejection("id"));
+        }
+    }
+
+    private static void setMoveOptions(ApiRequest request, ClientRequest.Builder call) {
+        if (request.hasBody()) {
+            setMaxPreparation(call, request.parseBody(MoveRequest.class).maxPreparationS());
+        }
+    }
+
+    /** A leader of an earlier release rejects the field, so it is set only if the client did. */
+    private static void setMaxPreparation(ClientRequest.Builder call, @Nullable Double maxPreparationS) {
+        if (maxPreparationS != null) {
+            call.setMaxPreparationNanos(Timing.fromMillis(1000 * maxPreparationS));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.edgebid.node.http;
 
 import io.edgebid.api.EventType;
+import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.RefusalListing;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskEvent.OfferResult;
@@ -112,7 +113,9 @@ final class EventConversions {
                 details.hasMove() ? toMove(details.getMove()) : null,
                 ApiConversions.emptyToNull(details.getDetail()),
                 details.getFailureCount() > 0 ? details.getFailureCount() : null,
-                ApiConversions.emptyToNull(details.getSlotsList()));
+                ApiConversions.emptyToNull(details.getSlotsList()),
+                details.getPreparing() ? PlacementAnswer.DELAY_PREPARING : null,
+                event.getKind() == EventKind.EVENT_KIND_CUTOVER ? details.getForced() : null);
     }
 
     private static TaskEvent.Move toMove(MoveTrace move) {

@@ -1,6 +1,5 @@
 package io.edgebid.node.validation;
 
-import io.edgebid.core.model.Cutovers;
 import static java.util.Map.entry;
 
 import com.google.protobuf.Descriptors.EnumDescriptor;
@@ -8,6 +7,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.ProtocolMessageEnum;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Device;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Models;
