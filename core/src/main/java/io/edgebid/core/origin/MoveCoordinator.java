@@ -224,7 +224,7 @@ public final class MoveCoordinator {
                             .setHoldId(reservation.getHoldId())
                             .setMachine(machine)
                             .build(),
-                    capacity.estimateReadiness(machine, move.spec));
+                    capacity.estimateReadiness(reservation));
         }
         return move.localDecline == null;
     }

@@ -34,7 +34,10 @@ final class AdmissionReplay {
 
     void applyLine(LedgerLine line) {
         Resources amount = Reservation.getResources(line);
-        returningTasksByHoldId.remove(line.id());
+        if (line.event() == CapacityChange.Kind.RELEASE) {
+            // A return is in progress, prepared or not, until its own capacity or its forwarding uplink is released.
+            returningTasksByHoldId.values().removeIf(submit -> submit.task().equals(line.task()));
+        }
         if (previous != null && !Reservation.isSameTaskAndEntry(previous, line)) {
             releasedMachines.clear();
         }

@@ -7,6 +7,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -75,6 +76,30 @@ abstract class AbstractProtocolTest {
                 .as("%s", answer)
                 .extracting(Answer::getOutcome, Answer::getSite, Answer::getStarted)
                 .containsExactly(OUTCOME_PLACED, expectedSite, true);
+    }
+
+    /** Asserts that the task of an offload or a recall is placed, and waits out any preparation until it has started. */
+    void awaitMove(Answer answer, String expectedSite) {
+        assertThat(answer)
+                .as("%s", answer)
+                .extracting(Answer::getOutcome, Answer::getSite, placed -> placed.getStarted() || placed.getPreparing())
+                .containsExactly(OUTCOME_PLACED, expectedSite, true);
+        double deadlineMillis = city.getTimeMillis() + 30_000;
+        while (city.getTask(ORIGIN, answer.getTaskId()).hasDelayedMove() && city.getTimeMillis() < deadlineMillis) {
+            city.advanceMillis(20);
+        }
+        assertThat(city.getTask(ORIGIN, answer.getTaskId()))
+                .extracting(TaskView::getSite, TaskView::hasDelayedMove)
+                .containsExactly(expectedSite, false);
+    }
+
+    /** Starts an offload whose source stops after {@code maxPreparationMillis} at the latest. */
+    CompletableFuture<ClientReply> startOffload(String taskId, double maxPreparationMillis) {
+        return city.startRequest(
+                ORIGIN,
+                ClientRequest.newBuilder()
+                        .setOffloadTaskId(taskId)
+                        .setMaxPreparationNanos(Timing.fromMillis(maxPreparationMillis)));
     }
 
     static void assertRefused(Answer answer, RefusalReason expectedReason) {

@@ -30,11 +30,11 @@ class BlobCompatibilityTest extends AbstractCheckpointTest {
         startTaskAtOrigin();
         FrameCapture announcements = city.recordFrames(hasMessage(SiteMessage::hasAnnouncement));
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
-        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.recallTask(ORIGIN, TASK), ORIGIN);
         stateSize++;
         city.advanceMillis(3000);
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
 
         assertThat(announcements.listMessages())
                 .filteredOn(SiteMessage::hasAnnouncement)
@@ -78,7 +78,8 @@ class BlobCompatibilityTest extends AbstractCheckpointTest {
                 hasMessage(message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED));
 
         stateSize = Checkpoints.MAX_STATE_BYTES;
-        var _ = city.startRequest(ORIGIN, ClientRequest.newBuilder().setRecallTaskId(TASK));
+        var _ = city.startRequest(
+                ORIGIN, ClientRequest.newBuilder().setRecallTaskId(TASK).setMaxPreparationNanos(0));
         city.advanceMillis(5000);
 
         assertThat(suspensions.listFrames()).isEmpty();
@@ -107,7 +108,7 @@ class BlobCompatibilityTest extends AbstractCheckpointTest {
         FrameCapture bids = city.recordFrames(hasMessage(SiteMessage::hasBid));
 
         stateSize = Checkpoints.MAX_STATE_BYTES;
-        assertThat(city.offloadTask(ORIGIN, TASK).getMachine()).isEqualTo(WORKER + 1);
+        assertThat(city.awaitAnswer(startOffload(TASK, 0)).getMachine()).isEqualTo(WORKER + 1);
 
         assertThat(bids.listMessages())
                 .filteredOn(SiteMessage::hasBid)

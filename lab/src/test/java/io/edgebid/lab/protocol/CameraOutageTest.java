@@ -33,7 +33,7 @@ class CameraOutageTest extends AbstractProtocolTest {
         startCameras(SitePolicy.NONE);
         runOutage(CAMERAS.subList(0, cameraCount), outageS);
 
-        CAMERAS.forEach(id -> assertPlaced(city.recallTask(ORIGIN, id), ORIGIN));
+        CAMERAS.forEach(id -> awaitMove(city.recallTask(ORIGIN, id), ORIGIN));
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
         city.advanceMillis(12_000);
         assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getRemainingTaskCount())

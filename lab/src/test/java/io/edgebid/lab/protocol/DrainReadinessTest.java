@@ -130,11 +130,10 @@ class DrainReadinessTest extends AbstractProtocolTest {
 
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
         city.advanceMillis(30_000);
-        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getLoadingTaskCount())
-                .isEqualTo(300);
+        assertThat(city.getSite(HOST).getCommitted().getAcceleratorSlots()).isEqualTo(300);
 
-        // Each wave also prefills its transcripts, for up to 3.3 s.
-        city.advanceMillis(633_000);
+        // Each wave also prefills its transcripts, for up to 3.3 s, and then a new turn.
+        city.advanceMillis(640_000);
         assertThat(isDone(DrainRequest.newBuilder())).isTrue();
     }
 

@@ -25,7 +25,7 @@ class HandoverTest extends AbstractProtocolTest {
         city.submitTask(ORIGIN, createTask(TASK).setDurationMs(10_000));
         city.advanceMillis(4000);
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(6200);
 
         assertThat(awards.listFrames()).hasSize(expectedAwardCount);

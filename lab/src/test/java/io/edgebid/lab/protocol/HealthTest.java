@@ -175,7 +175,7 @@ class HealthTest extends AbstractProtocolTest {
         assertExecutionSites(TASK, ORIGIN, ORIGIN, host, host.equals(HOST) ? SPARE : HOST);
 
         injectFault(ORIGIN, (_, _) -> false);
-        assertPlaced(city.offloadTask(ORIGIN, TASK), ORIGIN);
+        awaitMove(city.offloadTask(ORIGIN, TASK), ORIGIN);
     }
 
     @Test
@@ -203,7 +203,7 @@ class HealthTest extends AbstractProtocolTest {
         injectFault(ORIGIN, (assignment, _) -> assignment.getMachine() == BAD_MACHINE);
         submitAndWait(TASK, BAD_MACHINE);
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(5000);
 
         assertRunningAt(TASK, ORIGIN);

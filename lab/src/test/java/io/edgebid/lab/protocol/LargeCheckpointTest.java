@@ -27,9 +27,9 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
         stateSize = size;
         startTaskAtOrigin();
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(3000);
-        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+        awaitMove(city.recallTask(ORIGIN, TASK), ORIGIN);
 
         assertThat(states.listExecutions(TASK)).hasSize(3);
         assertNoStateLost(TASK);
@@ -41,7 +41,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
         startTaskAtOrigin();
         stateSize = 100;
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
 
         assertNoStateLost(TASK);
     }
@@ -97,7 +97,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
     void crashOfAHostSiteLosesAtMostTenSeconds(int size) {
         stateSize = size;
         startTaskAtOrigin();
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(16_000);
 
         awaitNextExecution(() -> city.listNodes(HOST).forEach(SimulatedNode::cutPower), 8000);
@@ -113,7 +113,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
         FrameCapture followerChunks = city.interceptFrames(
                 sent -> isChunk(sent) && sent.isLocal() && !sent.receiver().equals(leader.getId()));
 
-        var offload = city.startOffload(ORIGIN, TASK);
+        var offload = startOffload(TASK, 0);
         city.advanceMillis(1100);
         assertThat(confirms.listFrames()).isEmpty();
         followerChunks.deliverFrames();
@@ -128,7 +128,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
         startTaskAtOrigin();
         FrameCapture chunks = city.recordFrames(sent -> isChunk(sent) && !sent.isLocal());
 
-        var offload = city.startOffload(ORIGIN, TASK);
+        var offload = startOffload(TASK, 0);
         chunks.awaitFrame();
         double startMillis = city.getTimeMillis();
         city.runUntil(() -> chunks.listFrames().size() == 16, 1000);
@@ -149,7 +149,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
                 sent -> List.of(Frame.BodyCase.BLOB_TRANSFER, Frame.BodyCase.BLOB_COMMAND, Frame.BodyCase.BLOB_REPORT)
                         .contains(sent.frame().getBodyCase()));
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(10_000);
 
         assertThat(frames.listFrames()).isEmpty();
@@ -164,7 +164,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
 
         assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).contains("more than 1048576 bytes");
         assertRefused(city.offloadTask(ORIGIN, TASK), REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
-        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+        awaitMove(city.recallTask(ORIGIN, TASK), ORIGIN);
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0).setDraining(true));
         city.advanceMillis(3000);
         assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0))

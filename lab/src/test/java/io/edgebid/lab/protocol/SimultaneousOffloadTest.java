@@ -29,7 +29,7 @@ class SimultaneousOffloadTest extends AbstractProtocolTest {
         placeTasks(ORIGIN, ORIGIN, 10, ORIGIN);
         placeTasks(HOST, HOST, 1, HOST);
         for (String taskId : createIds(ORIGIN, 10)) {
-            assertPlaced(city.offloadTask(ORIGIN, taskId), HOST);
+            assertPlaced(city.awaitAnswer(startOffload(taskId, 0)), HOST);
             city.advanceMillis(250);
         }
 
