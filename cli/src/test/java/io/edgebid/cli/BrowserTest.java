@@ -95,7 +95,14 @@ class BrowserTest {
 
         browser.openPage(directory.resolve("run/report.html").toUri());
         browser.waitForText("#wait-distribution", "100 ms");
-        assertThat(browser.getText("body")).contains(CITY.name(), "Passed: no violations", "on 1 route");
+        assertThat(browser.getText("body"))
+                .contains(
+                        CITY.name(),
+                        "Passed: no violations",
+                        "on 1 route",
+                        "Service gap, p99",
+                        "Source release, p99",
+                        "Time to ready, p99");
         assertThat(browser.countElements(".marker")).isEqualTo(2);
         assertThat(browser.countElements(".chart svg")).isEqualTo(3);
         browser.checkNoErrorOrInjection();

@@ -63,7 +63,9 @@ class RealCityTest {
     @Test
     @Tag("slow")
     void demoPlacesABurstWithNoViolation() throws Exception {
-        commands.runCommand(0, "demo --exit --output run");
+        assertThat(commands.runCommand(0, "demo --exit --output run"))
+                .containsPattern("Service gap +p50")
+                .containsPattern("Time to ready +p50");
 
         commands.runCommand(0, "check run");
         assertThat(listOffloadAnswers())

@@ -202,6 +202,7 @@ class SecuredCityTest {
             prometheus.waitForResult(
                     "64 * sum(edgebid_site_max_reserved_ratio{resource='accelerator_slots'}) == " + TASK_COUNT);
             prometheus.waitForResult("sum(edgebid_request_duration_seconds_count{outcome='placed'}) >= " + TASK_COUNT);
+            prometheus.waitForResult("sum(edgebid_time_to_ready_seconds_count{kind='camera'}) > 0");
             prometheus.waitForResult("edgebid_site_failure_tolerance{site='a'} == 1");
             // Site b has one node.
             prometheus.waitForResult("ALERTS{alertname='EdgebidFaultToleranceLost', site='b'}");

@@ -36,6 +36,8 @@ public final class DemoCommand implements Callable<Integer> {
     private static final long SEED = 1;
     private static final int REQUEST_COUNT = 48;
     private static final int BURST_MS = 4_000;
+    /** A camera's model loads within 3 s, so the burst finds its tasks ready. */
+    private static final ReplayTiming TIMING = new ReplayTiming(4, ReplayTiming.DEFAULT_READY_TIMEOUT_S);
 
     @Option(names = "--exit", description = "Stop the city after the burst.")
     boolean exit;
@@ -76,10 +78,7 @@ public final class DemoCommand implements Callable<Integer> {
                 siteCount, REQUEST_COUNT, BURST_MS);
 
         Benchmark benchmark = new Benchmark(
-                scenario,
-                ReplayTiming.NO_WAITS,
-                new OutputDirectory(directory, overwrite.enabled),
-                outputOptions::printProgress);
+                scenario, TIMING, new OutputDirectory(directory, overwrite.enabled), outputOptions::printProgress);
         try (Cluster cluster = benchmark.startCluster(
                         launchOptions.createLauncher(outputOptions), ClusterSpec.of(scenario.city()));
                 ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
@@ -105,6 +104,7 @@ public final class DemoCommand implements Callable<Integer> {
     private Scenario generateScenario() {
         GeneratorSettings settings = Shape.SMALL.createSettings();
         settings.siteCount = siteCount;
+        settings.camerasOnly = true;
         settings.originCount = 1;
         settings.requestCount = REQUEST_COUNT;
         settings.burstMs = BURST_MS;

@@ -45,6 +45,7 @@ public final class LeaderContext {
     private final SiteMessages sendableMessages = new SiteMessages();
     private final Map<String, Integer> withheldStatusCountsBySite = new HashMap<>();
     private Output output = new Output();
+    private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long nowNanos;
     private long runningSinceNanos;
     private long totalSyncNanos;
@@ -232,6 +233,14 @@ public final class LeaderContext {
     /** Makes a batch end at {@code dueNanos} even if no input arrives, for a decision that is taken only at that step. */
     public void requestBatchAt(long dueNanos) {
         timers.add(dueNanos, () -> {});
+    }
+
+    public MoveDurationListener getMoveDurationListener() {
+        return moveDurationListener;
+    }
+
+    public void setMoveDurationListener(MoveDurationListener listener) {
+        moveDurationListener = listener;
     }
 
     public TimerQueue getTimers() {

@@ -30,6 +30,7 @@ import java.util.Set;
 public final class EventRecorder {
     private final LeaderContext context;
     private final EventWriter writer;
+    private final MoveStopwatch stopwatch;
     /** When the move began, for each task that is placed and has not started. */
     private final Map<String, Long> moveStartNanosByTaskId = new HashMap<>();
     /** The background moves of each task that were refused since it last changed. */
@@ -38,6 +39,7 @@ public final class EventRecorder {
     public EventRecorder(LeaderContext context, EventWriter writer) {
         this.context = context;
         this.writer = writer;
+        this.stopwatch = new MoveStopwatch(context);
     }
 
     /** {@code preparing} means that the task has not stopped at its source yet. */
@@ -49,6 +51,7 @@ public final class EventRecorder {
                         .setPreparing(preparing)
                         .setMove(describeMove(move).setRttMs(winner.getRttMs())));
         moveStartNanosByTaskId.put(move.task().getSpec().getId(), move.startNanos());
+        stopwatch.recordPlacement(move);
     }
 
     /** Records that the task has stopped at its source, after a placement that was preparing. */
@@ -90,6 +93,7 @@ public final class EventRecorder {
                 .build();
         recordRefusal(new MoveDecision(before, cause, /* requested= */ true, startNanos, null), reason, List.of());
         moveStartNanosByTaskId.remove(spec.getId());
+        stopwatch.forgetRequest(spec.getId());
     }
 
     void recordResumption(TaskRecord task, Placement placement) {
@@ -102,6 +106,7 @@ public final class EventRecorder {
 
     /** Records each difference between two versions of a task's record that its status shows. */
     void recordUpdate(TaskRecord previous, TaskRecord task) {
+        stopwatch.recordUpdate(previous, task);
         recordHistoryUpdate(previous, task);
         if (task.hasPlacement() && task.getEpoch() == previous.getEpoch()) {
             recordExecutionUpdate(previous.getPlacement(), task);

@@ -36,6 +36,19 @@ function showVerdict() {
   );
 }
 
+/**
+ * @param {string} name
+ * @param {Percentiles} durations
+ */
+function createDurationFigure(name, { count, p50, p99, max }, isCritical = false) {
+  return createFigure(
+    `${name}, p99`,
+    count ? formatDuration(p99) : "–",
+    count ? `p50 ${formatDuration(p50)}, max ${formatDuration(max)}` : "No samples",
+    isCritical ? "critical" : "neutral",
+  );
+}
+
 function showFigures() {
   const { request_count: requestCount, wait_ms: wait } = run;
   const { placed_count: placedCount, refused_count: refusedCount } = run.activity.total;
@@ -49,12 +62,10 @@ function showFigures() {
       formatCount(refusedCount),
       `${formatPercent(refusedCount / (requestCount || 1), 1)} of requests`,
     ),
-    createFigure(
-      "Wait, p99",
-      formatDuration(wait.p99),
-      `p50 ${formatDuration(wait.p50)}, max ${formatDuration(wait.max)}`,
-      wait.max > ANSWER_DEADLINE_MS ? "critical" : "neutral",
-    ),
+    createDurationFigure("Wait", wait, wait.max > ANSWER_DEADLINE_MS),
+    createDurationFigure("Service gap", run.service_gap_ms),
+    createDurationFigure("Source release", run.source_release_ms),
+    createDurationFigure("Time to ready", run.time_to_ready_ms),
     createFigure("Moves", formatCount(moveCount), `on ${formatQuantity(run.flows.length, "route")} between sites`),
   );
   // The lines indented by two spaces repeat the violations.

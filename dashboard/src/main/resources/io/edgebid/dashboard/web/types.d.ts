@@ -37,13 +37,23 @@ interface Flow {
   count: number;
 }
 
+interface Percentiles {
+  count: number;
+  p50: number;
+  p99: number;
+  max: number;
+}
+
 interface Run {
   name?: string;
   start_us: number;
   request_count: number;
   fault_count: number;
   placed_share: number;
-  wait_ms: { p50: number; p99: number; max: number };
+  wait_ms: Percentiles;
+  service_gap_ms: Percentiles;
+  source_release_ms: Percentiles;
+  time_to_ready_ms: Percentiles;
   requests_by_round_count: Record<string, number>;
   summary: string;
   violation_count: number;

@@ -1,6 +1,7 @@
 package io.edgebid.lab.simulation;
 
 import io.edgebid.api.NodeHealth;
+import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
@@ -72,6 +73,11 @@ public final class SimulatedNode {
     /** Returns whether the process is alive and not paused. */
     public boolean isRunning() {
         return isAlive() && !process.loop.isPaused();
+    }
+
+    /** Applies to the current process lifetime. */
+    public void setMoveDurationListener(MoveDurationListener listener) {
+        process.node.setMoveDurationListener(listener);
     }
 
     /** Returns what the process believes, which is outdated if it is paused or cut off. */

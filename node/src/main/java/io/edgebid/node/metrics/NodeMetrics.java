@@ -25,6 +25,7 @@ public final class NodeMetrics {
             ApiServer server, NodeService service, NodeId id, Node node, Transport transport, Supplier<NodeInfo> info) {
         MetricRegistry registry = new MetricRegistry(id);
         server.getRouter().setObserver(new RequestMetrics(registry));
+        node.setMoveDurationListener(new MoveMetrics(registry));
         SiteMetrics site = new SiteMetrics(registry);
         registry.addGauge("ready", "1 if /readyz succeeds.", () -> info.get().ready() ? 1 : 0);
         addNodeMetrics(registry, node);

@@ -4,6 +4,7 @@ import io.edgebid.api.NodeHealth.Reason;
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.gateway.Gateway;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.leader.SchedulingDelay;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
@@ -73,6 +74,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
     private List<NodeId> connectedNodes = List.of();
     private long noticeNanos = Timing.NEVER;
+    private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long failedTermCount;
     private long shutdownDeadlineNanos;
     /** When a worker of the site was last known to be shutting down. */
@@ -317,6 +319,11 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         return failedTermCount;
     }
 
+    /** Applies to the current term too. */
+    public void setMoveDurationListener(MoveDurationListener listener) {
+        moveDurationListener = listener;
+    }
+
     @Override
     public void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult) {
         log.forceRecovery(onResult);
@@ -326,6 +333,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (!stopped) {
             LeaderContext context =
                     new LeaderContext(settings.id(), directory, ledger, platform.random(), loop.nanoTime());
+            context.setMoveDurationListener(
+                    (measure, kind, durationNanos) -> moveDurationListener.onDuration(measure, kind, durationNanos));
             SiteController controller = new SiteController(
                     context,
                     settings.policy(),

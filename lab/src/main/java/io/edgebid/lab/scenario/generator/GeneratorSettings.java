@@ -26,6 +26,8 @@ public final class GeneratorSettings {
     /** The models of each task type. The k-th is drawn with a weight of 1 / k. */
     public int modelVariantCount = 1;
 
+    /** Leaves out the chats, whose models load for up to 83 s. */
+    public boolean camerasOnly;
     /** Adds one empty site of the largest size beside the origins, which attracts every manager. */
     public boolean emptySite;
 
@@ -45,6 +47,9 @@ public final class GeneratorSettings {
     public double districtCameraFraction;
 
     public int originCount = 20;
+    /** With several origins, sends all submissions to a tenth of them, which offload nothing. They stay full, so every request is negotiated. */
+    public boolean splitOrigins;
+
     public int requestCount = 3_000;
     /** One burst's demand for the scarce resource, divided by the city's spare amount. */
     public double demandRatio = 0.75;

@@ -51,6 +51,7 @@ final class TaskGenerator {
                 .mapToDouble(rank -> 1.0 / rank)
                 .sum();
         weightedTypes = TASK_TYPES.stream()
+                .filter(type -> !settings.camerasOnly || type.kind() == TaskKind.CAMERA)
                 .filter(type -> settings.taskSizes != (type.slots() == 1 ? TaskSizes.LARGE : TaskSizes.SMALL))
                 .flatMap(type -> Collections.nCopies(type.weight(), type).stream())
                 .toList();
