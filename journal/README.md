@@ -64,6 +64,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [A node's own delay](own-delay.md)
 - [Stored answers and ended tasks](retained-rows.md)
 - [Peers of another release](rolling-upgrades.md)
+- [Measuring the service gap, and its baseline](service-gap-baseline.md)
 - [Snapshot positions and MicroRaft's ring buffer](snapshot-positions.md)
 - [Failing tasks: penalties and quarantine](task-health.md)
 - [Task ids in paths](task-ids-in-paths.md)
