@@ -38,7 +38,8 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--shape",
             paramLabel = "NAME",
-            description = "stadium (default), small, herding, overload, fragmented, sustained, single_origin,"
+            description = "stadium (default), small, herding, surge, non_metric,"
+                    + " overload, fragmented, sustained, single_origin,"
                     + " repeated_bursts, match_night, tight_limits, many_models, wide or dense.")
     Shape shape = Shape.STADIUM;
 
@@ -100,6 +101,11 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Option(names = "--origins", paramLabel = "N", description = "Number of sites that send requests.")
     @Nullable
     Integer originCount;
+
+    @Option(
+            names = "--split-origins",
+            description = "Submit only at a tenth of the origins, and offload only from the others.")
+    boolean splitOrigins;
 
     @Option(names = "--requests", paramLabel = "N", description = "Number of requests in all bursts.")
     @Nullable
@@ -179,6 +185,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
         settings.taskSizes = requireNonNullElse(taskSizes, settings.taskSizes);
         settings.modelVariantCount = requireNonNullElse(modelVariantCount, settings.modelVariantCount);
         settings.emptySite = requireNonNullElse(emptySite, settings.emptySite);
+        settings.splitOrigins = requireNonNullElse(splitOrigins, settings.splitOrigins);
         settings.highWatermark = highWatermark != null ? highWatermark : settings.highWatermark;
         settings.lowWatermark = lowWatermark != null ? lowWatermark : settings.lowWatermark;
         settings.reservedFraction = reservedFraction != null ? reservedFraction : settings.reservedFraction;

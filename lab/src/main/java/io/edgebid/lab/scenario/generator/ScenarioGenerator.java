@@ -152,9 +152,14 @@ public final class ScenarioGenerator {
     }
 
     private PlannedRequest drawRequest() {
-        int origin = random.nextInt(settings.originCount);
+        int submittingCount =
+                settings.splitOrigins && settings.originCount > 1 ? Math.ceilDiv(settings.originCount, 10) : 0;
+        int origin = submittingCount + random.nextInt(settings.originCount - submittingCount);
         boolean isOffload = random.nextDouble() < settings.offloadFraction
                 && !movableTasks.get(origin).isEmpty();
+        if (!isOffload && submittingCount > 0) {
+            origin = random.nextInt(submittingCount);
+        }
         return new PlannedRequest(
                 isOffload
                         ? movableTasks.get(origin).removeLast()

@@ -9,6 +9,8 @@ public enum Shape {
     STADIUM,
     SMALL,
     HERDING,
+    SURGE,
+    NON_METRIC,
     OVERLOAD,
     FRAGMENTED,
     SUSTAINED,
@@ -37,6 +39,20 @@ public enum Shape {
                 settings.originCount = 40;
                 settings.burstMs = 200;
                 settings.emptySite = true;
+            }
+            case SURGE -> {
+                settings.siteCount = 14;
+                settings.minMachineCount = 28;
+                settings.areaScale = 0.5;
+                settings.originCount = 3;
+                settings.splitOrigins = true;
+                settings.requestCount = 800;
+                settings.burstMs = 200;
+            }
+            case NON_METRIC -> {
+                settings.topology = GeneratorSettings.Topology.NON_METRIC;
+                settings.areaScale = 0.4;
+                settings.splitOrigins = true;
             }
             case OVERLOAD -> settings.demandRatio = 3;
             case FRAGMENTED -> {

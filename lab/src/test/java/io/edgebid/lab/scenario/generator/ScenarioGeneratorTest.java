@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.node.emulation.LinkModel;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,17 @@ class ScenarioGeneratorTest {
                 .isEqualTo(ScenarioGenerator.generateScenario(scaled, 1))
                 .isNotEqualTo(ScenarioGenerator.generateScenario(scaled, 2));
         assertThat(scenario.timedEvents()).hasSize(scaled.requestCount + scaled.tailMs / 1000);
+    }
+
+    @Test
+    void sendsSubmissionsAndOffloadsToDifferentOriginsIfSplit() {
+        List<WorkloadEvent> events = ScenarioGenerator.generateScenario(Shape.SURGE.createSettings(), 1)
+                .timedEvents();
+
+        assertThat(events.stream()
+                        .map(event -> event.getClass().getSimpleName() + " " + ((WorkloadEvent.Request) event).site())
+                        .distinct())
+                .containsExactlyInAnyOrder("Submit site-000", "Offload site-001", "Offload site-002");
     }
 
     @ParameterizedTest
