@@ -105,7 +105,8 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--split-origins",
             description = "Submit only at a tenth of the origins, and offload only from the others.")
-    boolean splitOrigins;
+    @Nullable
+    Boolean splitOrigins;
 
     @Option(names = "--requests", paramLabel = "N", description = "Number of requests in all bursts.")
     @Nullable
