@@ -14,6 +14,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Moves that no client names](self-management.md)
 - [Site leases and witnesses](site-leases.md)
 - [Returning to an origin that is cut off](origin-leases.md)
+- [Running without a quorum](fallback-leases.md)
 - [The process executor](process-executor.md)
 - [Raft library](raft-library.md)
 - [Voter restarts](voter-restarts.md)

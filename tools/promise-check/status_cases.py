@@ -132,6 +132,28 @@ class CaseChecker:
         self.require(len(self.list_executions("continue")) == 1, "recovery.continue", self.list_executions("continue"))
         self.findings.figures["return_s"] = round((runs[-1].start_us - cut_us) / SECOND_US, 2)
 
+    def check_quorum_loss(self):
+        """Kills two of the origin's five processes, both voters, for 15 s. One returns at once with an empty disk."""
+        nodes = self.cluster.sites[ORIGIN]
+        for node in nodes:
+            self.submit_task(f"task-{node.index}", machine=node.index)
+            self.wait_until_ready(f"task-{node.index}")
+        voters = [node for node in nodes if node.get_health()["voter"]][:2]
+        for node in voters:
+            node.send_signal(signal.SIGKILL)
+        time.sleep(1)
+        voters[0].restart_process("empty")
+        time.sleep(14)
+        self.require(nodes[-1].send_request("GET", "/v1/site")[0] == 503, "case.not_provoked", "the origin has a quorum")
+        voters[1].restart_process("intact")
+        self.require(wait_until(lambda: self.cluster.is_site_ready(ORIGIN), TIMEOUT_S), "operator.rejoin")
+        time.sleep(4)
+        for node in nodes:
+            self.wait_until_ready(f"task-{node.index}")
+            runs = self.list_executions(f"task-{node.index}")
+            self.require(len(runs) == (2 if node in voters else 1), "recovery.quorum_loss", runs)
+            self.require(all(earlier.end_us <= later.start_us for earlier, later in itertools.pairwise(runs)), "P2.overlap", runs)
+
     def check_late_completion(self):
         """A task completes at a host that is cut off, which returns while the task runs again at its origin."""
         self.submit_task("task", "ignore_sigterm", host=HOST, duration_s=2.2, allowed_districts=["district-0", "district-1"])
@@ -411,8 +433,9 @@ class CaseChecker:
 CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "readiness", "oversized_checkpoint",
          "broken_machine", "broken_slot", "broken_site", "crash_loops", "shared_outage", "camera_outage", "intermittent_task",
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
-         "ended_tasks", "return_to_origin")
+         "ended_tasks", "return_to_origin", "quorum_loss")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
+MACHINE_COUNTS = {("quorum_loss", ORIGIN): 5}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")
@@ -423,7 +446,7 @@ def check_cases(findings, directory, names):
         case_directory = directory / name
         case_directory.mkdir(parents=True)
         sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **(WATERMARKS if name in WATERMARK_CASES else {}),
-                  "machines": [{"count": 3, "accelerator_slots": SLOT_COUNT, "memory_mib": 16384}]}
+                  "machines": [{"count": MACHINE_COUNTS.get((name, site), 3), "accelerator_slots": SLOT_COUNT, "memory_mib": 16384}]}
                  for index, site in enumerate((ORIGIN, HOST, WITNESS))]
         links = [{"from": first["id"], "to": second["id"], "rtt_ms": 40} for first, second in itertools.combinations(sites, 2)]
         (case_directory / "city.json").write_text(json.dumps({"name": name, "sites": sites, "links": links}))

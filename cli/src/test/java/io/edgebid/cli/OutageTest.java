@@ -3,6 +3,7 @@ package io.edgebid.cli;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.SiteStatus;
 import io.edgebid.api.json.JsonFiles;
 import io.edgebid.cli.CounterConsumer.Result;
 import io.edgebid.client.ClientTransport;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +102,39 @@ class OutageTest {
         assertUninterrupted("continuing");
         assertThat(listResults("returning").stream().map(Result::fencingToken).distinct())
                 .hasSize(2);
+        assertThat(consumer.viewResults()).allMatch(Result::accepted);
+    }
+
+    @Test
+    void tasksOutliveTwoVoters() throws Exception {
+        startCity(createSite(ORIGIN, 5));
+        IntStream.range(0, 5).forEach(machine -> submitTask("camera-" + machine, "--machine " + machine));
+        waitForResults("camera-4", 20);
+        SiteStatus site = origin.getSite().join();
+        List<Integer> killed = List.of(
+                site.leader(),
+                site.voters().stream()
+                        .filter(voter -> voter != site.leader())
+                        .findFirst()
+                        .orElseThrow());
+        List<String> survivingTasks = IntStream.range(0, 5)
+                .filter(machine -> !killed.contains(machine))
+                .mapToObj(machine -> "camera-" + machine)
+                .toList();
+
+        manifest.nodes().stream()
+                .filter(node -> killed.contains(node.toNodeId().index()))
+                .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
+        waitForResults(survivingTasks.getFirst(), OUTAGE_FRAME_COUNT);
+        commands.runSiteCommand(0, ORIGIN, "site recover --force");
+        for (int machine : killed) {
+            waitForResults("camera-" + machine, 20);
+        }
+
+        for (String task : survivingTasks) {
+            waitForResults(task, 1);
+            assertUninterrupted(task);
+        }
         assertThat(consumer.viewResults()).allMatch(Result::accepted);
     }
 

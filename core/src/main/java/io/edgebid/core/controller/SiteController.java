@@ -11,6 +11,7 @@ import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.CommitteeStatus;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
@@ -108,6 +109,12 @@ public final class SiteController {
     public void handleDisconnection(int node, long nowNanos) {
         advanceTime(nowNanos);
         components.workers.markDisconnected(node);
+    }
+
+    public void handleCommitteeStatus(int node, CommitteeStatus status, long nowNanos) {
+        advanceTime(nowNanos);
+        components.workers.getCommittees().handleStatus(node, status);
+        endTransaction();
     }
 
     public void handleBlobReport(int node, BlobReport report, long nowNanos) {

@@ -124,6 +124,9 @@ public final class ExecutionSupervisor {
             boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             if (reservation == null) {
+                if (running) {
+                    workers.getCommittees().recordUnknownExecution();
+                }
                 if (status.hasAssignment()) {
                     recorder.reportLateCompletion(status.getAssignment());
                 }
@@ -340,8 +343,10 @@ public final class ExecutionSupervisor {
         }
         int endedCount = 0;
         for (int machine : machines) {
+            boolean mayRunOwnTasks = workers.mayRunOwnTasks(machine);
             for (Reservation reservation : reservations.listHostedOnMachine(machine)) {
-                if (reservation.getExecutionId() != 0) {
+                if (reservation.getExecutionId() != 0
+                        && !(mayRunOwnTasks && context.isLocal(reservation.getOrigin()))) {
                     if (endedCount++ == MAX_TASKS_PER_TICK) {
                         return;
                     }

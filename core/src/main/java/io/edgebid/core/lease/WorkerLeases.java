@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerLeases {
     /** New tasks avoid a worker that has missed two heartbeats, or left an instruction unanswered for as long as one. */
-    private static final long REPORT_TIMEOUT = Timing.fromMillis(1200);
+    static final long REPORT_TIMEOUT = Timing.fromMillis(1200);
 
     private static final long INSTRUCTION_TIMEOUT = Timing.fromMillis(500);
     /** How long a live worker may take to notice a new leader. */
@@ -36,6 +36,7 @@ public final class WorkerLeases {
     private final SiteLeaseHolder siteLeases;
     private final Map<Integer, WorkerSession> sessionsByNode = new LinkedHashMap<>();
     private final List<WorkerSession> sessionsByMachine = new ArrayList<>();
+    private final CommitteeManager committees;
     private final WorkerCommands commands;
     private List<WorkerSession> describedSessions = List.of();
     private ModelSupport modelSupport = ModelSupport.getDefaultInstance();
@@ -49,7 +50,12 @@ public final class WorkerLeases {
             session.machines.add(sessionsByMachine.size());
             sessionsByMachine.add(session);
         }
-        this.commands = new WorkerCommands(context, siteLeases, sessionsByNode, sessionsByMachine);
+        this.committees = new CommitteeManager(context, sessionsByNode);
+        this.commands = new WorkerCommands(context, siteLeases, committees, sessionsByNode, sessionsByMachine);
+    }
+
+    public CommitteeManager getCommittees() {
+        return committees;
     }
 
     public WorkerCommands getCommands() {
@@ -106,6 +112,7 @@ public final class WorkerLeases {
                 renew(session);
             }
         }
+        committees.tick();
     }
 
     /** Lists the machines whose lease is over or was released. */
@@ -119,10 +126,19 @@ public final class WorkerLeases {
         return lapsedMachines;
     }
 
+    /** Returns whether a lapsed machine may still run this site's own tasks, under a fallback lease. */
+    public boolean mayRunOwnTasks(int machine) {
+        return mayRunOwnTasks(sessionsByMachine.get(machine));
+    }
+
+    private boolean mayRunOwnTasks(WorkerSession session) {
+        return !(session.registered && session.released) && committees.mayHaveFallbackLease(session.node);
+    }
+
     /** Frees the lapsed leases for the next incarnation. The caller has cleared their executions from the ledger. */
     public void removeLapsedWorkers() {
         for (WorkerSession session : sessionsByNode.values()) {
-            if (hasLapsed(session)) {
+            if (hasLapsed(session) && !mayRunOwnTasks(session)) {
                 context.write(LedgerRecord.newBuilder().setRemoveWorkerNode(session.node));
                 session.registered = false;
                 if (context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT) {
@@ -331,7 +347,8 @@ public final class WorkerLeases {
 
     /** Returns whether no process holds the lease of the machine's node. */
     public boolean isDead(int machine) {
-        return context.getLedger().findWorker(sessionsByMachine.get(machine).node) == null;
+        WorkerSession session = sessionsByMachine.get(machine);
+        return context.getLedger().findWorker(session.node) == null || (hasLapsed(session) && mayRunOwnTasks(session));
     }
 
     /** Returns whether the node's heartbeats reach this leader. */

@@ -4,6 +4,7 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.CommitteeState;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseId;
@@ -61,6 +62,7 @@ public final class Ledger {
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
+    private CommitteeState committeeState = CommitteeState.getDefaultInstance();
     private int formatVersion;
     private long term;
     private long minimumTerm;
@@ -160,6 +162,7 @@ public final class Ledger {
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
+            case PUT_COMMITTEE_STATE -> committeeState = record.getPutCommitteeState();
             case PUT_MINIMUM_TERM -> minimumTerm = record.getPutMinimumTerm();
             case PUT_DEPARTURE ->
                 departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
@@ -183,6 +186,15 @@ public final class Ledger {
     /** Returns the number of the current leadership, which no other leader of this site has had. */
     public long getTerm() {
         return term;
+    }
+
+    /** Returns a number that rises with each recovery without a quorum. */
+    public long getGroupEpoch() {
+        return groupEpoch;
+    }
+
+    public CommitteeState getCommitteeState() {
+        return committeeState;
     }
 
     /** Returns the number of changes to held or committed capacity so far. */
@@ -304,6 +316,9 @@ public final class Ledger {
         departuresByHoldId
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutDeparture(row)));
+        if (committeeState.hasCurrent()) {
+            untimed.accept(LedgerRecord.newBuilder().setPutCommitteeState(committeeState));
+        }
         workers.values().forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWorker(row)));
         grantedGenerations
                 .values()

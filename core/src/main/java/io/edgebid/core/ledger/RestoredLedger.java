@@ -40,7 +40,9 @@ public final class RestoredLedger {
         long tickCount = (unixMillis - CLOCK_ORIGIN_UNIX_MILLIS) / MILLIS_PER_TICK;
         List<LedgerRecord> records = new ArrayList<>();
         LedgerSnapshot counters = backup.exportSnapshot(record -> {
-            if (!record.hasPutReservation() || isRetained(record.getPutReservation(), site.id())) {
+            // Every committee has ended with the processes that were stopped for the restore.
+            if (!record.hasPutCommitteeState()
+                    && (!record.hasPutReservation() || isRetained(record.getPutReservation(), site.id()))) {
                 records.add(reviseRecord(record).build());
             }
         });

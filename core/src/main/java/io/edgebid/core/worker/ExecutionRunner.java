@@ -89,7 +89,13 @@ final class ExecutionRunner {
     List<ExecutionStatus> describeAll(long nowNanos) {
         changes.clear();
         List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
-        running.values().forEach(execution -> statuses.add(execution.describeForHeartbeat(nowNanos)));
+        // Without a leader no checkpoint is stored and no blob is deleted, so periodic ones would only fill the disk.
+        boolean hasLeader = nowNanos < leases.getExpiryNanos(null);
+        running.values()
+                .forEach(execution -> statuses.add(
+                        hasLeader
+                                ? execution.describeForHeartbeat(nowNanos)
+                                : execution.describeProgress(/* withState= */ false)));
         return statuses;
     }
 
@@ -98,7 +104,8 @@ final class ExecutionRunner {
         stopExpired(nowNanos);
         if (!running.isEmpty()) {
             running.values()
-                    .forEach(execution -> execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease)));
+                    .forEach(execution ->
+                            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease)));
             listener.onStep(nowNanos);
             for (RunningExecution execution : List.copyOf(running.values())) {
                 if (execution.isComplete() && execution.stopReason == null) {
@@ -117,7 +124,7 @@ final class ExecutionRunner {
     void takeCheckpoint(TakeCheckpoint request, long nowNanos) {
         RunningExecution execution = running.get(request.getExecutionId());
         if (execution != null && execution.stopReason == null) {
-            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
+            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
             execution.requestCheckpoint(
                     request.getId(), nowNanos, takenNanos -> handleCheckpoint(request.getExecutionId(), takenNanos));
         }
@@ -255,7 +262,7 @@ final class ExecutionRunner {
         }
         execution.cancelled |= reason == StopReason.STOP_REASON_CANCELLED;
         if (execution.stopReason == null) {
-            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
+            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
             execution.stopReason = reason;
             execution.execution.stop();
         }
@@ -276,7 +283,7 @@ final class ExecutionRunner {
         stopExpired(nowNanos);
         RunningExecution execution = running.get(executionId);
         if (execution != null && !removeIfEnded(execution, nowNanos)) {
-            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
+            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
             if (execution.hasChanged()) {
                 queueStatus(execution, nowNanos);
             }
@@ -316,7 +323,7 @@ final class ExecutionRunner {
         }
         earliestExpiryNanos = Long.MAX_VALUE;
         for (RunningExecution execution : List.copyOf(running.values())) {
-            if (leases.isCovered(execution.siteLease, nowNanos)) {
+            if (!leases.isKillDue(leases.getRunningExpiryNanos(execution.siteLease), nowNanos)) {
                 trackExpiry(execution);
             } else if (!execution.isKilled()) {
                 execution.stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
@@ -330,6 +337,6 @@ final class ExecutionRunner {
     }
 
     private void trackExpiry(RunningExecution execution) {
-        earliestExpiryNanos = Math.min(earliestExpiryNanos, leases.getExpiryNanos(execution.siteLease));
+        earliestExpiryNanos = Math.min(earliestExpiryNanos, leases.getRunningExpiryNanos(execution.siteLease));
     }
 }

@@ -114,7 +114,7 @@ public final class FaultTimeline {
                 || outagesBySite.keySet().stream().anyMatch(site -> hasMachineOutage(site, instant));
     }
 
-    private Stream<SiteOutages.MachineOutage> streamMachineOutages(String site) {
+    Stream<SiteOutages.MachineOutage> streamMachineOutages(String site) {
         SiteOutages outages = outagesBySite.get(site);
         return outages == null ? Stream.empty() : outages.getMachineOutages().stream();
     }

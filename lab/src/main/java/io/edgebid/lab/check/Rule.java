@@ -19,6 +19,7 @@ public enum Rule {
     TASK_LOST("P3"),
     MOVE_DROPPED("P3"),
     RETURN_OVERDUE("P3"),
+    STOPPED_WITHOUT_QUORUM("P3"),
     ANSWER_DEADLINE("P4"),
     LATENCY_LIMIT("P4"),
     OFFLOAD_TO_SAME_SITE("P4"),

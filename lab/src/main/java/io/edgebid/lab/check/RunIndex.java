@@ -94,7 +94,7 @@ public final class RunIndex {
         return record.metadata().clockErrorUs();
     }
 
-    boolean hasLargeCheckpoint(String taskId) {
+    public boolean hasLargeCheckpoint(String taskId) {
         List<String> taskIds = record.metadata().largeCheckpointTasks();
         return taskIds != null && taskIds.contains(taskId);
     }

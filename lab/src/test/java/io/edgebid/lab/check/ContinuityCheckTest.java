@@ -6,6 +6,8 @@ import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.SitePolicy.OnOriginUnreachable;
 import io.edgebid.node.record.ExecutionLine.Reason;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ContinuityCheckTest extends CheckerFixture {
     private static final SitePolicy RETURNING = SitePolicy.NONE.withOnOriginUnreachable(OnOriginUnreachable.RETURN);
@@ -42,6 +44,17 @@ class ContinuityCheckTest extends CheckerFixture {
         addReturn(RETURNING, 16_100);
         record.addCrash(ORIGIN, 2, 12_000, 13_000);
         assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 2, true", "5, 3, false", "4, 2, false"})
+    void ownTaskMustOutliveTwoFailuresOfFive(int machineCount, int failedCount, boolean violated) {
+        record.setMachineCountOfEverySite(machineCount)
+                .addPreload("camera", machineCount - 1, 12_500, Reason.LEASE_EXPIRED);
+        for (int machine = 0; machine < failedCount; machine++) {
+            record.addCrash(ORIGIN, machine, 10_000, END_MS);
+        }
+        assertBrokenRules(violated ? new Rule[] {Rule.STOPPED_WITHOUT_QUORUM} : new Rule[0]);
     }
 
     /** The origin is cut off from 10 s to 25 s. */

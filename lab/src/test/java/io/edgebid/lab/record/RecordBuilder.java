@@ -55,6 +55,7 @@ public final class RecordBuilder {
     private final List<HistoryLine> history = new ArrayList<>();
     private final List<List<ExecutionLine>> executionLogs = new ArrayList<>();
     private final Map<String, List<LedgerLine>> ledgers = new TreeMap<>();
+    private int machineCount = 3;
     private SitePolicy policy = SitePolicy.NONE;
     private LedgerLine.Cause cause;
     private List<RunMetadata.Redeclaration> redeclarations;
@@ -124,6 +125,12 @@ public final class RecordBuilder {
 
     public static Answer createRefused(long answeredMs) {
         return Answer.of(answeredMs * 1000, RequestOutcome.REFUSED, "no_capacity");
+    }
+
+    /** Each machine has its own process. */
+    public RecordBuilder setMachineCountOfEverySite(int machineCount) {
+        this.machineCount = machineCount;
+        return this;
     }
 
     public RecordBuilder setPolicyOfEverySite(SitePolicy policy) {
@@ -329,11 +336,16 @@ public final class RecordBuilder {
                 new City(
                         CITY.name(),
                         CITY.sites().stream()
-                                .map(site -> site.withPolicy(policy))
+                                .map(site -> CitySite.of(
+                                                site.id(),
+                                                site.district(),
+                                                site.uplinkMbps(),
+                                                List.of(new MachineGroup(machineCount, 2, 200)))
+                                        .withPolicy(policy))
                                 .toList(),
                         CITY.links()),
                 new RunMetadata(
-                        9,
+                        CITY.sites().size() * machineCount,
                         clockErrorUs,
                         endMs * 1000,
                         settledUs,

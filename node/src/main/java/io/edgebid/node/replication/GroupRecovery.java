@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Site;
 import io.edgebid.node.proto.Fence;
 import io.edgebid.node.proto.GroupId;
@@ -29,8 +30,6 @@ final class GroupRecovery {
 
     private static final long FORCE_LIFETIME_NANOS = 600_000_000;
     private static final long WARNING_PERIOD_NANOS = 30_000_000_000L;
-    /** Puts a forced group above the groups that the unreachable nodes may have founded meanwhile. */
-    private static final int FORCED_EPOCH_STEP = 16;
 
     private final LocalNode local;
     private final StatusTable peers;
@@ -194,7 +193,7 @@ final class GroupRecovery {
                 .reduce(0, Math::max);
         local.acceptFence(Fence.newBuilder()
                 .setGroup(GroupId.newBuilder()
-                        .setEpoch(highestEpoch + (isForced() ? FORCED_EPOCH_STEP : 1))
+                        .setEpoch(highestEpoch + (isForced() ? Quorum.FORCED_EPOCH_STEP : 1))
                         .setNonce(local.getRandom().nextLong()))
                 .setPosition(position)
                 .addAllNodes(nodes)

@@ -17,12 +17,14 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.BlobReport;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.CommitteeMessage;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.RelayedEnvelope;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.worker.FallbackLease;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.blob.BlobService;
@@ -64,6 +66,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final ReplicatedLog log;
     private final BlobService blobs;
     private final Worker worker;
+    private final FallbackLease fallbackLease;
     private final Gateway gateway;
     private final FrameFilter filter;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
@@ -103,6 +106,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 observer,
                 report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
         worker.setMachines(site.machines(), settings.id().index());
+        this.fallbackLease = new FallbackLease(
+                settings.id().index(), incarnation, loop.nanoTime(), worker, this::sendCommitteeMessage);
         this.gateway = new Gateway(
                 incarnation, request -> sendToLeader(Frame.newBuilder().setRequest(request)));
         this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
@@ -172,7 +177,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             sendToLeader(Frame.newBuilder()
                     .setRelayed(
                             RelayedEnvelope.newBuilder().setSite(sender.site()).setEnvelope(frame.getEnvelope())));
-        } else if (!stopped && (leadership != null || isFromLeader(frame) || frame.hasBlobTransfer())) {
+        } else if (!stopped
+                && (leadership != null || isFromLeader(frame) || frame.hasBlobTransfer() || frame.hasCommittee())) {
             Frame valid = filter.filterFrame(sender, frame);
             if (valid != null) {
                 dispatchFrame(sender, valid, arrivalNanos);
@@ -239,7 +245,15 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             case BLOB_REPORT ->
                 deliverIfLeading(
                         controller -> controller.handleBlobReport(sender.index(), frame.getBlobReport(), nowNanos));
+            case COMMITTEE -> handleCommitteeMessage(sender.index(), frame.getCommittee(), nowNanos);
             case REPLICATION, BODY_NOT_SET -> {}
+        }
+    }
+
+    private void handleCommitteeMessage(int node, CommitteeMessage message, long nowNanos) {
+        fallbackLease.handleMessage(node, message, nowNanos);
+        if (message.hasStatus()) {
+            deliverIfLeading(controller -> controller.handleCommitteeStatus(node, message.getStatus(), nowNanos));
         }
     }
 
@@ -409,6 +423,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void stepWorker() {
         if (!stopped) {
             worker.step(loop.nanoTime());
+            fallbackLease.step(loop.nanoTime());
             blobs.tick();
             long nowNanos = loop.nanoTime();
             long dueNanos = nowNanos + Timing.computeTickDelay(nowNanos);
@@ -434,6 +449,15 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         // A relayed envelope can name any site.
         if (leadership != null && !site.equals(settings.id().site()) && directory.containsSite(site)) {
             leadership.sendImmediately(site, message);
+        }
+    }
+
+    private void sendCommitteeMessage(int node, CommitteeMessage.Builder message) {
+        // The leader that named the member may have had a newer directory.
+        if (node < directory.getSite(settings.id().site()).machines().size()) {
+            send(
+                    new NodeId(settings.id().site(), node),
+                    Frame.newBuilder().setCommittee(message).build());
         }
     }
 

@@ -148,6 +148,7 @@ final class FrameRules {
             entry(".free_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_memory_mib", Site.MAX_MACHINE_COUNT),
             entry(".machines", Site.MAX_MACHINE_COUNT),
+            entry("Committee.members", Site.MAX_MACHINE_COUNT),
             entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),
             entry(".locations", 16),
             entry("FailureLocation.slots", 32),

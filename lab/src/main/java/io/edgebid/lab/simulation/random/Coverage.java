@@ -52,6 +52,10 @@ public final class Coverage implements SimulationListener {
         REVISED_BID,
         HOLD_EXPIRY,
         WORKER_LEASE_LAPSE,
+        FALLBACK_LEASE_GRANT,
+        FORCED_RECOVERY,
+        RESTART_WITHOUT_MAJORITY,
+        MACHINE_REMOVED,
         LEASE_LAPSE_AT_NON_ORIGIN_HOST,
         TASK_RETURNED_TO_ORIGIN,
         TASK_COMPLETED_AT_NON_ORIGIN_HOST,
@@ -165,6 +169,10 @@ public final class Coverage implements SimulationListener {
             preparations.inspectEnvelope(transmission.frame().getEnvelope());
         } else if (delivered && transmission.frame().hasReplication()) {
             inspectPacket(site, transmission.parseReplication().getRaft());
+        } else if (delivered && transmission.frame().hasCommittee()) {
+            recordIf(
+                    transmission.frame().getCommittee().getGrant().getDurationNanos() > 0,
+                    Situation.FALLBACK_LEASE_GRANT);
         } else if (delivered) {
             inspectBlobFrame(transmission.frame());
         }

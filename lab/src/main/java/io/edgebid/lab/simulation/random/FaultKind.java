@@ -20,6 +20,9 @@ enum FaultKind {
     LINK_CHANGE(Scope.LINKS),
     /** A deposed leader resumes, and only its own worker and one other site can hear it or be heard by it. */
     PAUSE_WITH_NODE_SPLIT(Scope.SITE),
+    /** A partition inside a site. Both sides reach the other sites. */
+    SITE_SPLIT(Scope.SITE),
+    VOTER_PAIR_POWER_LOSS(Scope.SITE),
     SITE_POWER_LOSS(Scope.SITE),
     SITE_PAUSE(Scope.SITE);
 

@@ -239,6 +239,13 @@ final class FaultSchedule implements SimulationListener {
             case LINK_CUT -> addSiteFault(network.cutRandomLink(site, durationNanos), durationNanos);
             case CITY_SPLIT -> addSiteFault(network.splitCity(site, durationNanos), durationNanos);
             case LINK_CHANGE -> network.changeRandomLink(site, durationNanos);
+            case SITE_SPLIT -> network.splitSiteRandomly(node, durationNanos);
+            case VOTER_PAIR_POWER_LOSS ->
+                city.listNodes(site).stream()
+                        .filter(member -> member.getStatus().voter())
+                        .limit(2)
+                        .toList()
+                        .forEach(voter -> processes.stopNode(voter, SimulatedNode::cutPower, durationNanos));
             case SITE_POWER_LOSS -> {
                 for (SimulatedNode member : city.listNodes(site)) {
                     long earlyNanos = random.nextLong(durationNanos / 8 + 1);

@@ -110,6 +110,38 @@ final class NetworkFaults implements SimulationListener {
         return List.of(site);
     }
 
+    /** Cuts off {@code node} and some others of its site, most often the two voters that can keep a quorum. */
+    void splitSiteRandomly(SimulatedNode node, long durationNanos) {
+        List<SimulatedNode> nodes = city.listNodes(node.getId().site());
+        List<SimulatedNode> voters =
+                nodes.stream().filter(other -> other.getStatus().voter()).toList();
+        int omittedIndex = random.nextInt(Site.VOTER_COUNT);
+        List<SimulatedNode> side = voters.size() == Site.VOTER_COUNT && random.nextBoolean()
+                ? voters.stream()
+                        .filter(voter -> !voter.equals(voters.get(omittedIndex)))
+                        .toList()
+                : nodes.stream()
+                        .filter(other -> other.equals(node) || random.nextInt(3) == 0)
+                        .toList();
+        splitSite(side, random.nextInt(4) == 0, durationNanos);
+    }
+
+    /** Drops what {@code side} sends to the rest of its site and, unless {@code oneWay}, what it receives. Every node counts as isolated. */
+    void splitSite(List<SimulatedNode> side, boolean oneWay, long durationNanos) {
+        List<NodeId> ids = side.stream().map(SimulatedNode::getId).toList();
+        String site = ids.getFirst().site();
+        city.reportEvent(() -> "split of " + ids + " from their site, one way: " + oneWay);
+        for (SimulatedNode node : city.listNodes(site)) {
+            addPartialCut(
+                    node,
+                    sent -> sent.isLocal()
+                            && sent.sender().equals(node.getId())
+                            && ids.contains(sent.sender()) != ids.contains(sent.receiver())
+                            && (!oneWay || ids.contains(sent.sender())),
+                    durationNanos);
+        }
+    }
+
     List<String> cutSitePair(String site, long durationNanos) {
         return addPartition(List.of(site, drawNeighbor(site)), null, durationNanos);
     }

@@ -50,6 +50,7 @@ public record RandomRun(
     private static final int HEALTH_PHASE_PERIOD = 7;
 
     private static final int OUTAGE_PHASE_PERIOD = 11;
+    private static final int QUORUM_PHASE_PERIOD = 3;
 
     /** In the other seeds tasks report no periodic checkpoint, as in a benchmark. */
     private static final int CHECKPOINT_PERIOD = 2;
@@ -158,6 +159,13 @@ public record RandomRun(
                                 ? new HealthPhase(city, random.split(), coverage).findFailures(laterFaults, history)
                                 : new OutagePhase(city, random.split(), coverage)
                                         .findFailures(laterFaults, settling, history));
+            } else if (failures.isEmpty()
+                    && seed % QUORUM_PHASE_PERIOD == 0
+                    && record.metadata().redeclarations() == null
+                    && !QuorumPhase.listEligibleSites(city).isEmpty()) {
+                setMaxStopNanos(city, Math.min(maxStopNanos, QUICK_STOP_NANOS));
+                failures.addAll(
+                        new QuorumPhase(city, scenario.city().links(), random.split(), coverage).findFailures(history));
             }
             return new RandomRun(seed, failures, coverage.listReachedNames(), record);
         } catch (RuntimeException e) {

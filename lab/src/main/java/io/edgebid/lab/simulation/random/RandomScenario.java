@@ -46,7 +46,8 @@ final class RandomScenario {
         DISTRICTS,
         DRAINS,
         RECALLS,
-        ORIGIN_LEASES
+        ORIGIN_LEASES,
+        LARGE_SITES
     }
 
     private RandomScenario(RandomGenerator random, boolean hasDevices) {
@@ -107,7 +108,12 @@ final class RandomScenario {
                 double rttMs = Math.rint(drawLogUniform(random, 2, 120));
                 links.add(new CityLink(other.id(), id, rttMs, rttMs * random.nextInt(3) / 8));
             }
-            sites.add(drawSite(random, id, "district-" + random.nextInt(3), random.nextInt(3, 6), hasDevices)
+            sites.add(drawSite(
+                            random,
+                            id,
+                            "district-" + random.nextInt(3),
+                            drawFeature(Feature.LARGE_SITES, 0.5) ? random.nextInt(5, 8) : random.nextInt(3, 6),
+                            hasDevices)
                     .withPolicy(drawPolicy()));
         }
         return new City("random", sites, links);

@@ -1,0 +1,199 @@
+package io.edgebid.core.lease;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Committees;
+import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Committee;
+import io.edgebid.core.proto.CommitteeMember;
+import io.edgebid.core.proto.CommitteeMessage;
+import io.edgebid.core.proto.CommitteeState;
+import io.edgebid.core.proto.CommitteeStatus;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.WorkerRecord;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The leader's side of the fallback leases: keeps the committee equal to the live workers, one change at a time.
+ *
+ * <p>A worker may run its site's own tasks for as long as a committee that names it is not retired. So a silent worker is
+ * first left out of a new committee, and its tasks restart only once enough members have retired the previous one.
+ */
+public final class CommitteeManager {
+    /** A silent worker is left out this early, so that the previous committee is retired before its lease is over. */
+    private static final long EXCLUSION_AGE = Timing.WORKER_LEASE - Timing.WORKER_HEARTBEAT_INTERVAL;
+
+    private final LeaderContext context;
+    private final Map<Integer, WorkerSession> sessionsByNode;
+    private final Set<Integer> directoryNodes;
+    /** The nodes that have told this leader that they have the current committee. */
+    private final Set<Integer> informedNodes = new HashSet<>();
+    /** Those whose promises to the previous one are over too. */
+    private final Set<Integer> retiredNodes = new HashSet<>();
+
+    private long highestReportedId;
+    private long unknownExecutionNanos = Timing.NEVER;
+
+    CommitteeManager(LeaderContext context, Map<Integer, WorkerSession> sessionsByNode) {
+        this.context = context;
+        this.sessionsByNode = sessionsByNode;
+        this.directoryNodes = Set.copyOf(context.getSite().listNodes());
+    }
+
+    public void handleStatus(int node, CommitteeStatus status) {
+        highestReportedId = Math.max(highestReportedId, status.getCommitteeId());
+        if (status.getCommitteeId() == getState().getCurrent().getId()) {
+            informedNodes.add(node);
+            if (status.getEarlierPromisesOver() && retiredNodes.add(node)) {
+                removePreviousIfRetired();
+            }
+        }
+    }
+
+    /** Notes that a worker runs an execution that the ledger does not have. */
+    public void recordUnknownExecution() {
+        unknownExecutionNanos = context.getNowNanos();
+    }
+
+    /**
+     * Returns false while executions that a forced recovery has lost may still run. Their tasks would start again beside
+     * them. Each worker reports them or loses its lease within the first lease of the term.
+     */
+    boolean allowsStarts() {
+        CommitteeState state = getState();
+        return !state.hasCurrent()
+                || context.getLedger().getGroupEpoch() - state.getGroupEpoch() < Quorum.FORCED_EPOCH_STEP
+                || (context.getObservedAge(Timing.NEVER) > Timing.addDrift(Timing.WORKER_LEASE)
+                        && context.getAge(unknownExecutionNanos) > WorkerLeases.REPORT_TIMEOUT);
+    }
+
+    /** Returns whether the process that holds the node's worker lease can have a fallback lease. */
+    boolean mayHaveFallbackLease(int node) {
+        WorkerRecord worker = context.getLedger().findWorker(node);
+        if (worker == null) {
+            return false;
+        }
+        CommitteeMember member = Committees.createMember(node, worker.getIncarnation());
+        return getState().getCurrent().getMembersList().contains(member)
+                || getState().getPrevious().getMembersList().contains(member);
+    }
+
+    void tick() {
+        if (!context.getLedger().hasFormat(4)
+                || (directoryNodes.size() < Committees.MIN_NODE_COUNT
+                        && !getState().hasCurrent())) {
+            return;
+        }
+        removePreviousIfRetired();
+        if (!getState().hasPrevious()) {
+            replaceIfOutdated();
+        }
+        long groupEpoch = context.getLedger().getGroupEpoch();
+        if (getState().hasCurrent() && getState().getGroupEpoch() != groupEpoch && allowsStarts()) {
+            writeState(getState().toBuilder().setGroupEpoch(groupEpoch));
+        }
+        announceCommittee();
+    }
+
+    /** A node that has left the directory has been stopped, which is an operator's way to retire it. */
+    private void removePreviousIfRetired() {
+        CommitteeState state = getState();
+        if (state.hasPrevious()
+                && state.getPrevious().getMembersList().stream()
+                                .map(CommitteeMember::getNode)
+                                .filter(node -> retiredNodes.contains(node) || !directoryNodes.contains(node))
+                                .count()
+                        >= Committees.getRetiringCount(state.getPrevious())) {
+            writeState(state.toBuilder().clearPrevious());
+        }
+    }
+
+    /** A node has a higher id than the ledger only after a forced recovery has lost a change. */
+    private void replaceIfOutdated() {
+        Committee current = getState().getCurrent();
+        List<CommitteeMember> members = selectMembers(current);
+        if (members.equals(current.getMembersList()) && highestReportedId <= current.getId()) {
+            return;
+        }
+        long id = Math.max(context.generateId(), Math.max(current.getId(), highestReportedId) + 1);
+        CommitteeState.Builder changed = getState().toBuilder()
+                .setCurrent(Committee.newBuilder().setId(id).addAllMembers(members));
+        if (current.getMembersCount() > 0) {
+            changed.setPrevious(current);
+        }
+        if (!getState().hasCurrent()) {
+            changed.setGroupEpoch(context.getLedger().getGroupEpoch());
+        }
+        writeState(changed);
+        informedNodes.clear();
+        retiredNodes.clear();
+    }
+
+    /** Keeps the order, so that the nodes of two successive committees meet at the same relays. */
+    private List<CommitteeMember> selectMembers(Committee current) {
+        List<CommitteeMember> members = new ArrayList<>();
+        for (CommitteeMember member : current.getMembersList()) {
+            if (holdsLease(member.getNode(), member.getIncarnation())) {
+                members.add(member);
+            }
+        }
+        if (members.size() < directoryNodes.size()) {
+            Set<CommitteeMember> retained = new HashSet<>(members);
+            for (WorkerSession session : sessionsByNode.values()) {
+                CommitteeMember candidate = Committees.createMember(session.node, session.incarnation);
+                if (session.formatVersion >= 4
+                        && holdsLease(session.node, session.incarnation)
+                        && !retained.contains(candidate)) {
+                    members.add(candidate);
+                }
+            }
+        }
+        return directoryNodes.size() < Committees.MIN_NODE_COUNT || members.size() < Committees.MIN_GRANTING_COUNT
+                ? List.of()
+                : members;
+    }
+
+    /** A leader that was paused first gives its workers time to report. */
+    private boolean holdsLease(int node, long incarnation) {
+        WorkerRecord worker = context.getLedger().findWorker(node);
+        WorkerSession session = sessionsByNode.get(node);
+        return worker != null
+                && worker.getIncarnation() == incarnation
+                && session != null
+                && directoryNodes.contains(node)
+                && (context.getAge(session.grantNanos) < EXCLUSION_AGE
+                        || context.getObservedAge(Timing.NEVER) <= WorkerLeases.REPORT_TIMEOUT);
+    }
+
+    /** Any process of a node can retire the previous committee for it, since a node has one process at a time. */
+    private void announceCommittee() {
+        CommitteeState state = getState();
+        Set<Integer> answeredNodes = state.hasPrevious() ? retiredNodes : informedNodes;
+        if (!state.hasCurrent() || answeredNodes.size() >= directoryNodes.size()) {
+            return;
+        }
+        for (WorkerSession session : sessionsByNode.values()) {
+            if (session.formatVersion >= 4
+                    && !answeredNodes.contains(session.node)
+                    && context.getAge(session.reportReceiptNanos) < WorkerLeases.REPORT_TIMEOUT) {
+                context.sendToNode(
+                        session.node,
+                        Frame.newBuilder()
+                                .setCommittee(CommitteeMessage.newBuilder().setCommittee(state.getCurrent())));
+            }
+        }
+    }
+
+    private CommitteeState getState() {
+        return context.getLedger().getCommitteeState();
+    }
+
+    private void writeState(CommitteeState.Builder state) {
+        context.write(LedgerRecord.newBuilder().setPutCommitteeState(state));
+    }
+}
