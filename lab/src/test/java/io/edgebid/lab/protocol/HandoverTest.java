@@ -3,12 +3,14 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
 import static io.edgebid.core.proto.PlacementPhase.PLACEMENT_PHASE_SUSPENDED;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_COMPLETED;
+import static io.edgebid.lab.simulation.CityFixture.LOAD_MILLIS;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +28,7 @@ class HandoverTest extends AbstractProtocolTest {
         city.advanceMillis(4000);
 
         awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
-        city.advanceMillis(6200);
+        city.advanceMillis(6200 + 2 * LOAD_MILLIS);
 
         assertThat(awards.listFrames()).hasSize(expectedAwardCount);
         assertExecutionSites(TASK, ORIGIN, HOST);
@@ -51,7 +53,7 @@ class HandoverTest extends AbstractProtocolTest {
         city.advanceMillis(50);
         assertCommittedTaskCount(secondHost, 0);
 
-        city.advanceMillis(2500);
+        city.advanceMillis(2500 + 3 * LOAD_MILLIS);
         assertExecutionSites(TASK, ORIGIN, firstHost, secondHost, ORIGIN);
         assertCompletedAfterRunningFor(5000);
     }
@@ -102,7 +104,8 @@ class HandoverTest extends AbstractProtocolTest {
     private void assertCompletedAfterRunningFor(long durationMillis) {
         assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TASK_STATE_COMPLETED);
         long runningUs = city.listExecutions(TASK).stream()
-                .mapToLong(execution -> execution.endUs() - execution.startUs())
+                .filter(Execution::wasReady)
+                .mapToLong(execution -> execution.endUs() - execution.readyUs())
                 .sum();
         // Clock rates differ from the simulator's by up to 1%.
         assertThat(runningUs / 1000.0).isBetween(0.99 * durationMillis, 1.01 * durationMillis + 100);

@@ -28,7 +28,8 @@ class LoadReportTest {
 
         Report report = Reporter.createReport(SimulatedReplay.simulateScenario(
                 ScenarioGenerator.generateScenario(settings, 1),
-                ReplayTiming.NO_WAITS,
+                // A task that had to load its model would keep its capacity far longer than it runs.
+                new ReplayTiming(/* idleS= */ 120, /* readyTimeoutS= */ 0),
                 new SimulationSettings(1, 3, NegotiationPolicy.DEFAULT),
                 null));
 

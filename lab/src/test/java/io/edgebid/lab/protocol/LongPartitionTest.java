@@ -1,5 +1,6 @@
 package io.edgebid.lab.protocol;
 
+import static io.edgebid.lab.simulation.CityFixture.LOAD_MILLIS;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,9 +22,10 @@ class LongPartitionTest {
 
     @BeforeEach
     void partitionHostOfTask() {
-        city.submitTask("origin", createTask("camera").setDurationMs(3000).setForwardingMbps(5));
+        city.submitTask(
+                "origin", createTask("camera").setDurationMs(3000).setForwardingMbps(5));
         city.offloadTask("origin", "camera");
-        city.advanceMillis(100);
+        city.advanceMillis(LOAD_MILLIS + 100);
         city.partitionSites("host");
     }
 

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class PolicyScenarioTest {
     @Test
     void matchNightShedsProtectsHighPriorityAndBringsTasksHome() {
-        Report report = simulateDozenSites(Shape.MATCH_NIGHT.createSettings());
+        Report report = simulateDozenSites(
+                Shape.MATCH_NIGHT.createSettings(), new ReplayTiming(/* idleS= */ 120, /* readyTimeoutS= */ 0));
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.moves().countByCause()).containsKeys("watermark", "return");
@@ -47,10 +48,14 @@ class PolicyScenarioTest {
     }
 
     private static Report simulateDozenSites(GeneratorSettings settings) {
+        return simulateDozenSites(settings, ReplayTiming.NO_WAITS);
+    }
+
+    private static Report simulateDozenSites(GeneratorSettings settings, ReplayTiming timing) {
         settings.scaleToSiteCount(12);
         return Reporter.createReport(SimulatedReplay.simulateScenario(
                 ScenarioGenerator.generateScenario(settings, 1),
-                ReplayTiming.NO_WAITS,
+                timing,
                 new SimulationSettings(1, 3, NegotiationPolicy.DEFAULT),
                 null));
     }

@@ -2,6 +2,7 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.TaskState.TASK_STATE_COMPLETED;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_RUNNING;
+import static io.edgebid.lab.simulation.CityFixture.LOAD_MILLIS;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static io.edgebid.lab.simulation.CityFixture.isFrom;
@@ -171,7 +172,7 @@ class SiteLeaseTest extends AbstractProtocolTest {
     @ParameterizedTest
     @CsvSource({"origin, 30000", "host, 2500"})
     void taskThatCompletesDuringPartitionDoesNotRunAgain(String partitionedSite, int durationMillis) {
-        placeTaskAtHost(createTask(TASK).setDurationMs(3500));
+        placeTaskAtHost(createTask(TASK).setDurationMs(3500 - LOAD_MILLIS));
 
         city.partitionSites(partitionedSite);
         city.advanceMillis(durationMillis);

@@ -39,6 +39,9 @@ import java.util.function.UnaryOperator;
 
 /** A small simulated city for protocol tests. Every method that returns an answer advances time until it arrives. */
 public final class CityFixture {
+    /** How long the model of {@link #createTask} loads, which is not running time. */
+    public static final int LOAD_MILLIS = 1167;
+
     private final SimulatedCity city;
     private final List<FrameCapture> captures = new ArrayList<>();
     private int requestCount;

@@ -128,7 +128,12 @@ class RegressionTest {
     @Test
     void answerFromCompletionNamesTheMachineThatRanTheTask() {
         CityFixture city =
-                CityFixture.builder().addSite("a", 3, 0).addSite("b", 3, 1).startCity();
+                CityFixture.builder().addSite("a", 3, 0).addSite("b", 3, 2).startCity();
+        // These keep the model loaded, so that the task completes before its answer is due.
+        for (int machine = 0; machine < 3; machine++) {
+            city.submitPinnedTask("b", createTask("local-" + machine), machine);
+        }
+        city.advanceMillis(CityFixture.LOAD_MILLIS + 100);
         FrameCapture bids = city.recordFrames(hasMessage(SiteMessage::hasBid));
         FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
         city.interceptFrames(hasMessage(message -> message.hasLeaseRequest()

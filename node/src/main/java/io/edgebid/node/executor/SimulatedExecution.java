@@ -59,6 +59,11 @@ final class SimulatedExecution implements Execution {
     }
 
     @Override
+    public boolean isWorking() {
+        return advancedNanos >= instance.getReadyNanos();
+    }
+
+    @Override
     public void requestCheckpoint(long nowNanos, LongConsumer onTaken) {
         emitState(/* requested= */ true);
         onTaken.accept(nowNanos);

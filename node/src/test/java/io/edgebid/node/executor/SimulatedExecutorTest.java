@@ -96,7 +96,9 @@ class SimulatedExecutorTest {
         assertThat(changeTimes).containsExactly(readyNanos);
         execution.advance(readyNanos - 1, Long.MAX_VALUE);
         assertThat(execution.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
-        execution.advance(readyNanos, Long.MAX_VALUE);
+        assertThat(execution.isWorking()).isFalse();
+execution.advance(readyNanos, Long.MAX_VALUE);
+assertThat(execution.isWorking()).isTrue();
         assertThat(execution.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
     }
 
