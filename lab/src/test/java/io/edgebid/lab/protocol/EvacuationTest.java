@@ -55,7 +55,7 @@ class EvacuationTest extends AbstractRelocationTest {
         shutDownWorker(source, 10_000);
 
         assertExecutionSites(TASK, source, hosted ? ORIGIN : HOST);
-        assertNoStateLost(TASK);
+        assertNoOutage(TASK);
     }
 
     @Test

@@ -22,8 +22,7 @@ class LongPartitionTest {
 
     @BeforeEach
     void partitionHostOfTask() {
-        city.submitTask(
-                "origin", createTask("camera").setDurationMs(3000).setForwardingMbps(5));
+        city.submitTask("origin", createTask("camera").setDurationMs(3000).setForwardingMbps(5));
         city.offloadTask("origin", "camera");
         city.advanceMillis(LOAD_MILLIS + 100);
         city.partitionSites("host");

@@ -97,8 +97,8 @@ class SimulatedExecutorTest {
         execution.advance(readyNanos - 1, Long.MAX_VALUE);
         assertThat(execution.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
         assertThat(execution.isWorking()).isFalse();
-execution.advance(readyNanos, Long.MAX_VALUE);
-assertThat(execution.isWorking()).isTrue();
+        execution.advance(readyNanos, Long.MAX_VALUE);
+        assertThat(execution.isWorking()).isTrue();
         assertThat(execution.getProgress().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
     }
 
