@@ -17,8 +17,11 @@ import org.junit.jupiter.api.Test;
 class PolicyScenarioTest {
     @Test
     void matchNightShedsProtectsHighPriorityAndBringsTasksHome() {
-        Report report = simulateDozenSites(
-                Shape.MATCH_NIGHT.createSettings(), new ReplayTiming(/* idleS= */ 120, /* readyTimeoutS= */ 0));
+        GeneratorSettings settings = Shape.MATCH_NIGHT.createSettings();
+        // A return waits for its model, and the largest loads for this long.
+        settings.tailMs += 84_000;
+
+        Report report = simulateDozenSites(settings, new ReplayTiming(/* idleS= */ 120, /* readyTimeoutS= */ 0));
 
         assertThat(report.violations()).isEmpty();
         assertThat(report.moves().countByCause()).containsKeys("watermark", "return");
