@@ -124,6 +124,12 @@ class InventoryTest {
             simulate_tasks: true | simulate_tasks: false | 7  | set simulate_tasks: true
             simulate_tasks: true | 'process_executor:'   | 7  | machine a.0 has no process_executor
             simulate_tasks: true | 'process_executor: {}' | 18 | models: required key is missing
+            simulate_tasks: true | 'process_executor: {models: {m: {command: [x], heartbeat_timeout_s: }}}' | 18 | heartbeat_timeout_s: has no value
+            simulate_tasks: true | 'process_executor: {models: {m: {command: [x], server: }}}' | 18 | server: has no value
+            simulate_tasks: true | 'process_executor: {models: {m: {command: [x], server: {max_tasks: 0, weights_mib: 1}}}}' | 18 | max_tasks must be from 1 to 500
+            simulate_tasks: true | 'process_executor: {models: {m: {command: [x], server: {max_tasks: 1}}}}' | 18 | weights_mib: required key is missing
+            simulate_tasks: true | 'process_executor: {models: {m: {command: ["{slots}"], server: {max_tasks: 1, weights_mib: 1}}}}' | 18 | a server has no {slots}
+            simulate_tasks: true | 'process_executor: {models: {"*": {command: [x], server: {max_tasks: 1, weights_mib: 1}}}}' | 18 | the model * cannot have a server
             mark: 0.6    | mark: 0.95          | 16 | low_watermark must be from 0 to 0.9
             """)
     void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {

@@ -106,7 +106,6 @@ public final class Worker {
             // No leader may be left to cancel them.
             preparations.retainPreparations(List.of());
         }
-        executor.getModelStore().advance(nowNanos);
         if (nowNanos - heartbeatNanos > Timing.WORKER_HEARTBEAT_INTERVAL - STEP_INTERVAL / 2) {
             leases.removeExpired(nowNanos);
             sendHeartbeat(nowNanos);

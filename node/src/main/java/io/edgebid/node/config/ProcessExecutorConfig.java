@@ -2,7 +2,9 @@ package io.edgebid.node.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.json.NonNullDeserializer;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -129,10 +131,17 @@ public record ProcessExecutorConfig(
             @Nullable String endpoint,
             @Nullable Readiness readiness,
             @Nullable Double startupTimeoutS,
-            @Nullable Double heartbeatTimeoutS,
-            @Nullable Probe probe,
+
+            @JsonDeserialize(using = NonNullDeserializer.class) @Nullable
+            Double heartbeatTimeoutS,
+
+            @JsonDeserialize(using = NonNullDeserializer.class) @Nullable
+            Probe probe,
+
             @Nullable String secretDirectory,
-            @Nullable Server server) {
+
+            @JsonDeserialize(using = NonNullDeserializer.class) @Nullable
+            Server server) {
         private static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
 
         public Model {
