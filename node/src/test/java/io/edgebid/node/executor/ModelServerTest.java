@@ -65,16 +65,19 @@ class ModelServerTest extends ModelServerFixture {
     void runsTheServerOfTheManual() throws Exception {
         String manual = Files.readString(Path.of("../docs/model-servers.md"));
         Files.writeString(getFile("server.py"), manual.replaceFirst("(?s).*```python\n(.*?)```.*", "$1"));
+        model.put("heartbeat_timeout_s", 1);
         startWorker();
         PreparedExecution prepared = prepareTask(createAssignment("", "3"));
         worker.waitUntil(prepared::isPrepared);
         worker.runOnLoop((_, _) -> prepared.cancel());
 
         ProcessWorker.Task task = worker.startTask(createAssignment("", "40"));
-        task.waitForStatus(status -> !status.getCheckpoint().getState().isEmpty());
+        // Its reports keep it alive past heartbeat_timeout_s.
+        task.waitForStatus(status -> status.getCheckpoint().getElapsedMs() > 1200);
         task.stop();
 
         assertThat(Integer.parseInt(task.waitForOutput())).isGreaterThan(40);
+        assertThat(task.waitUntilEnded().getFailure()).isEmpty();
         assertThat(worker.listModelStates()).containsExactly(LOADING, LOADED);
     }
 
