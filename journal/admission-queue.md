@@ -8,7 +8,7 @@ Release 0.2.0 collapsed when one origin got 8,000 submissions a second, or 4,000
 
 ## Method
 
-`tools/overload` sends an open-loop load over HTTP/1.1, with a connection for each open request, to the leader of one origin for 12 s. Every task is
+`tools/stress/overload` sends an open-loop load over HTTP/1.1, with a connection for each open request, to the leader of one origin for 12 s. Every task is
 negotiated and runs for 1 s, and every tenth is urgent. The 18 nodes had 8 cores of a 32-core virtual machine (AMD EPYC), and the driver 4 others.
 **Builds and simulations kept that machine's load average at 12 to 107, and each row below is one run.** Only large differences mean anything.
 

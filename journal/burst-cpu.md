@@ -92,7 +92,7 @@ In a profile of `herding` on a busy host, C1 took 20% of the nodes' time. Of the
 controller about 15% and system calls 14%; Netty, TLS and protobuf took much of the rest, with no hot spot.
 
 A full-size run takes two minutes, so six cities of 20 sites ran side by side on an idle 32-core machine, each on five cores
-(`scenario generate --shape herding --sites 20`, `tools/measure-cpu`). The control has a first version of the new warm-up, a C1-only
+(`scenario generate --shape herding --sites 20`, `tools/measure/measure-cpu`). The control has a first version of the new warm-up, a C1-only
 driver and a deferred follower. Rows marked * ran together, alternating with the others. **The control alone varies by 25%.**
 
 | Variant | p99 of each run, ms | CPU per node in 1.2 s, median, ms | Decision |

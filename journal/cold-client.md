@@ -3,7 +3,7 @@
 ## Problem
 
 A program's first calls loaded thousands of classes and interpreted TLS, HTTP/2 and Jackson, on the one thread that every request needs.
-`tools/time-cold-client` measures it: `surge`, 800 requests from three sites in 200 ms, over TLS, from a JVM with default options and one transport thread.
+`tools/measure/time-cold-client` measures it: `surge`, 800 requests from three sites in 200 ms, over TLS, from a JVM with default options and one transport thread.
 
 ## What happens before the clock starts
 

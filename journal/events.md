@@ -44,7 +44,7 @@ The noise exceeds the difference. A profile of the same run has 24 of its 1,898 
 
 ## Listing
 
-`tools/time-listings`, one site of three processes with 15,000 running tasks, 250 submissions a second, three alternating runs:
+`tools/measure/time-listings`, one site of three processes with 15,000 running tasks, 250 submissions a second, three alternating runs:
 
 | | Buffered, pages of 2,000 | Streamed and paced, pages of 500 |
 |---|---|---|

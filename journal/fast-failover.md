@@ -62,7 +62,7 @@ had 420 ms, with timeouts of 140 and 196 ms at the paused leaders.
 |---|---|
 | `surge`, 42 processes on 4 cores, three runs | 0 |
 | The small city on 4 shared cores; on 12 cores | 0; 0 |
-| `tools/soak`, 36 processes on a busy shared host, 30 minutes | 0, and one suspicion |
+| `tools/stress/soak`, 36 processes on a busy shared host, 30 minutes | 0, and one suspicion |
 | The same with a random delay of 40 ms on average in each sync, two runs | 0; three quarters of the samples had no short timeout |
 | Simulated syncs of 0 to 80 ms for 20 s, 1,000 seeds | 0 |
 | A simulated leader that alone stalls for 40 to 150 ms four times a second, for 20 s, 1,000 seeds | **2** |

@@ -137,7 +137,7 @@ trunk reservation and announcing ahead of demand".
 
 ## Other shapes
 
-`tools/simulate-shapes` with `--seed 101` and `--seed 102`, which no tuning had used. The targets are a share of 98%, a
+`tools/measure/simulate-shapes` with `--seed 101` and `--seed 102`, which no tuning had used. The targets are a share of 98%, a
 p99 of five times the city's p99 round trip, and 0.5% avoidable refusals. Misses are in bold.
 
 | Shape | Placed share | p99 wait, ms | 5 round trips, ms | Avoidable refusals | Messages per request |

@@ -18,7 +18,7 @@ alone are 72 MiB, so the target needs far fewer classes. The proportional size, 
 
 ## Repeated bursts
 
-`tools/soak` on 42 processes, on a busy host, one run each:
+`tools/stress/soak` on 42 processes, on a busy host, one run each:
 
 | | Largest node at minute 10, MiB | At minute 29 | Mean anonymous memory at minute 10 | At minute 29 |
 |---|---|---|---|---|

@@ -560,7 +560,7 @@ Each of those ten stops came within about a second of a power cut at its own mac
 | 6533, 93383 | `preparing` for a task that had completed at a source that was cut off. The checker looks only for a source that still has the capacity. They pass since 70377966 |
 | 67218 | An owed move began 20 s after its task resumed, and its stop ended 0.8 s after the check. Why it waited was not confirmed |
 
-`tools/seeded-bugs` detected 48 mutations on a49715e. The two single leadership checks that it is [known to miss](seeded-bugs.md) ran only on 1439b70, and were missed.
+`tools/test/seeded-bugs` detected 48 mutations on a49715e. The two single leadership checks that it is [known to miss](seeded-bugs.md) ran only on 1439b70, and were missed.
 
 ### Findings
 

@@ -78,7 +78,7 @@ The explanation holds, and "always" would meet the target and shorten the wait. 
 emptying, even while the rest of the city has ample room, and the placed share does not count that against it. Waiting for signs of scarcity
 is too late to gain much. The miss is the price of relieving the district.
 
-The other 16 shapes of `tools/simulate-shapes` meet every target with both seeds. The lowest share is 98.4%, and the shape
+The other 16 shapes of `tools/measure/simulate-shapes` meet every target with both seeds. The lowest share is 98.4%, and the shape
 with small mixed machines rose from 97.7 to 99.3%. The cost is in waits where room is short: p99 rose from 157 to 242 ms on
 the ring, and from 151 to 204 with `--sites 120 --demand 1.5`.
 

@@ -1,10 +1,10 @@
 # Seeded bugs
 
-Passing seeds are evidence only if a wrong protocol fails them. `tools/seeded-bugs` measures that.
+Passing seeds are evidence only if a wrong protocol fails them. `tools/test/seeded-bugs` measures that.
 
 ## Method
 
-Each bug in `tools/seeded-bugs.txt` is one search and replace. The runner compiles the mutated file alone, puts it ahead
+Each bug in `tools/test/seeded-bugs.txt` is one search and replace. The runner compiles the mutated file alone, puts it ahead
 of the jars, and runs `simulate --random` until three seeds fail, or one hangs,
 that pass without the mutation. Switches in production
 code were rejected because they would ship the bugs, and patch files because any nearby edit breaks them.

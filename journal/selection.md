@@ -19,7 +19,7 @@ at the current rate. In a steady burst that takes all of them, it is 5.0 s. Only
 
 ## Method
 
-`simulate --processes-per-site 3` on the reference cities, the 17 shapes of `tools/simulate-shapes`, 11 harder ones in which offloads free
+`simulate --processes-per-site 3` on the reference cities, the 17 shapes of `tools/measure/simulate-shapes`, 11 harder ones in which offloads free
 nothing or demand is near the spare capacity, and three variants of the references: **tight** (24% less spare), **far** (55% of the nearer
 half's spare removed) and **blind** (`herding` in 20 ms, so that no report arrives in time). Cells are placed share in % / p99 in ms, from
 one run each. Near-neutral changes move p99 by 3 ms, and a share of 300 requests by 0.6 points.

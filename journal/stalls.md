@@ -74,5 +74,5 @@ The same load on 6 cores of a shared machine, one run of each build:
 
 The recovery leaves so much garbage that the nodes reach 1.4 GiB before they collect it. When the leader was then killed, its successor stalled once for 464 ms.
 
-`tools/soak` with 300 tasks per origin passed in 30 minutes with no change of leader. Its largest node had 246 MiB in the middle third and 254 in the last, and
+`tools/stress/soak` with 300 tasks per origin passed in 30 minutes with no change of leader. Its largest node had 246 MiB in the middle third and 254 in the last, and
 the collections that we read took 84 to 154 ms. About 1% of its offloads were refused as `task_busy`; one that we traced was placed elsewhere by its site's own move.

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
-/** An archive of tools/generate-released-data, unpacked to run on this build. It calls the API as plain HTTP. */
+/** An archive of tools/test/generate-released-data, unpacked to run on this build. It calls the API as plain HTTP. */
 final class ReleasedCity implements AutoCloseable {
     private static final Pattern ARCHIVED_PORT = Pattern.compile("(?<=[: ])274\\d\\d\\b");
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class SeededBugsTest {
     @Test
     void everyMutationAppliesToTheCurrentSource() throws IOException, InterruptedException {
-        Process runner = new ProcessBuilder("../tools/seeded-bugs", "--check")
+        Process runner = new ProcessBuilder("../tools/test/seeded-bugs", "--check")
                 .redirectErrorStream(true)
                 .start();
         String output = new String(runner.getInputStream().readAllBytes(), UTF_8);

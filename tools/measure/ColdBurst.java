@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
-/** The measured JVM of tools/time-cold-client. The clock starts as soon as the clients' constructors have returned. */
+/** The measured JVM of tools/measure/time-cold-client. The clock starts as soon as the clients' constructors have returned. */
 public final class ColdBurst {
     private record Request(String site, String task, long atNanos, TaskSubmission submission) {}
 
