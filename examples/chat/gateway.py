@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Runs at the origin of chat sessions. POST /TASK?max_tokens=N takes a message, and streams the reply as text.
+
+The client's connection stays open while the session moves: the gateway asks each new execution to continue the reply.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import sys
+import threading
+import uuid
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import parse_qs, unquote, urlsplit
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "common"))
+
+from json_streams import HttpError, read_message, write_message
+from site_api import SiteApi, add_site_options
+from task_follower import TaskEndedError, follow_task
+
+MAX_MESSAGE_BYTES = 512 << 10
+DEFAULT_MAX_TOKENS = 100
+TURN_TIMEOUT_S = 600
+
+busy_task_ids = set()
+busy_lock = threading.Lock()
+
+
+class TurnError(Exception):
+    """Its arguments are an HTTP status and the cause."""
+
+
+@contextlib.contextmanager
+def lock_session(task_id):
+    with busy_lock:
+        if task_id in busy_task_ids:
+            raise TurnError(409, f"session {task_id} is still replying to another message")
+        busy_task_ids.add(task_id)
+    try:
+        yield
+    finally:
+        busy_task_ids.remove(task_id)
+
+
+class TurnHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    timeout = 10  # Seconds for which a client may stall.
+
+    def do_POST(self):
+        self.headers_sent = False
+        try:
+            task_id, self.turn = self.read_turn()
+            with lock_session(task_id):
+                history_token_count = asyncio.run(self.follow_session(task_id))
+            self.send_chunk("\n")
+            self.wfile.write(b"0\r\n\r\n")
+            self.log_message("%s has %d tokens of history", task_id, history_token_count)
+        except TurnError as error:
+            # Once the reply has begun, the missing last chunk tells the client that it is incomplete.
+            self.close_connection = True
+            if not self.headers_sent:
+                self.send_error(error.args[0], explain=error.args[1])
+
+    def read_turn(self):
+        url = urlsplit(self.path)
+        try:
+            length = int(self.headers.get("Content-Length", 0))
+            if not 0 < length <= MAX_MESSAGE_BYTES:
+                raise ValueError(f"Content-Length must be from 1 to {MAX_MESSAGE_BYTES}, got {length}")
+            message = self.rfile.read(length).decode()
+            max_tokens = int(parse_qs(url.query).get("max_tokens", [DEFAULT_MAX_TOKENS])[0])
+            if max_tokens < 1:
+                raise ValueError(f"max_tokens must be at least 1, got {max_tokens}")
+        except ValueError as error:
+            raise TurnError(400, str(error)) from error
+        # With the id, a task that gets this turn again does not add its message twice.
+        return unquote(url.path[1:]), {"id": uuid.uuid4().hex, "message": message, "max_tokens": max_tokens, "reply": []}
+
+    async def follow_session(self, task_id):
+        try:
+            return await asyncio.wait_for(follow_task(site, task_id, self.relay_reply), TURN_TIMEOUT_S)
+        except asyncio.TimeoutError:
+            raise TurnError(504, f"the reply took more than {TURN_TIMEOUT_S} s") from None
+        except TaskEndedError as error:
+            raise TurnError(410, str(error)) from error
+        except HttpError as error:
+            raise TurnError(404 if error.status == 404 else 502, str(error)) from error
+
+    async def relay_reply(self, reader, writer):
+        await write_message(writer, self.turn)
+        while "tokens" in (chunk := await read_message(reader)):
+            self.turn["reply"] += chunk["tokens"]
+            self.send_chunk(chunk["text"])
+        if "error" in chunk:
+            raise TurnError(400, chunk["error"])
+        return chunk["history_token_count"]
+
+    def send_chunk(self, text):
+        try:
+            if not self.headers_sent:
+                self.headers_sent = True
+                self.send_response(200)
+                self.send_header("Content-Type", "text/plain; charset=utf-8")
+                self.send_header("Transfer-Encoding", "chunked")
+                self.end_headers()
+            if content := text.encode():
+                self.wfile.write(b"%x\r\n%b\r\n" % (len(content), content))
+        except OSError as error:
+            # As an OSError, this would make follow_task connect to the task again.
+            raise TurnError(499, "the client has disconnected") from error
+
+
+parser = argparse.ArgumentParser(description=__doc__)
+add_site_options(parser)
+parser.add_argument("--host", default="127.0.0.1")
+parser.add_argument("--port", type=int, default=7498)
+arguments = parser.parse_args()
+site = SiteApi(arguments.dir, arguments.site)
+server = ThreadingHTTPServer((arguments.host, arguments.port), TurnHandler)
+print(f"listening on port {server.server_port}", flush=True)
+server.serve_forever()
