@@ -83,13 +83,14 @@ class ChatTask(Task):
             self.turn_id, self.prompt = turn["id"], prompt
         # The gateway knows what its client has got. That can be less than the checkpoint has, or more after a crash.
         self.reply = turn["reply"]
+        await write_message(writer, {"prompt_token_count": len(self.prompt)})
         if (remaining_count := turn["max_tokens"] - len(self.reply)) > 0:
             async with aclosing(self.llama.generate_tokens(self.slot, self.prompt + self.reply, remaining_count)) as chunks:
                 async for tokens, text in chunks:
                     self.reply += tokens
                     await write_message(writer, {"tokens": tokens, "text": text})
                     await asyncio.sleep(self.token_interval_s)
-        await write_message(writer, {"history_token_count": len(self.prompt) + len(self.reply)})
+        await write_message(writer, {"done": True})
 
     async def tokenize_message(self, message):
         return (

@@ -44,6 +44,15 @@ def lock_session(task_id):
         busy_task_ids.remove(task_id)
 
 
+@contextlib.contextmanager
+def translate_client_errors():
+    """As an OSError, a client's disconnection would make follow_task connect to the task again."""
+    try:
+        yield
+    except OSError as error:
+        raise TurnError(499, "the client has disconnected") from error
+
+
 class TurnHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
@@ -54,10 +63,9 @@ class TurnHandler(BaseHTTPRequestHandler):
         try:
             task_id, self.turn = self.read_turn()
             with lock_session(task_id):
-                history_token_count = asyncio.run(self.follow_session(task_id))
-            self.send_chunk("\n")
+                asyncio.run(self.follow_session(task_id))
+            self.send_text("\n")
             self.wfile.write(b"0\r\n\r\n")
-            self.log_message("%s has %d tokens of history", task_id, history_token_count)
         except TurnError as error:
             # Once the reply has begun, the missing last chunk tells the client that it is incomplete.
             self.close_connection = True
@@ -81,7 +89,7 @@ class TurnHandler(BaseHTTPRequestHandler):
 
     async def follow_session(self, task_id):
         try:
-            return await asyncio.wait_for(follow_task(site, task_id, self.relay_reply), TURN_TIMEOUT_S)
+            await asyncio.wait_for(follow_task(site, task_id, self.relay_reply), TURN_TIMEOUT_S)
         except asyncio.TimeoutError:
             raise TurnError(504, f"the reply took more than {TURN_TIMEOUT_S} s") from None
         except TaskEndedError as error:
@@ -91,26 +99,28 @@ class TurnHandler(BaseHTTPRequestHandler):
 
     async def relay_reply(self, reader, writer):
         await write_message(writer, self.turn)
+        answer = await read_message(reader)
+        if "error" in answer:
+            raise TurnError(400, answer["error"])
+        if not self.headers_sent:
+            self.send_reply_headers(answer["prompt_token_count"])
         while "tokens" in (chunk := await read_message(reader)):
             self.turn["reply"] += chunk["tokens"]
-            self.send_chunk(chunk["text"])
-        if "error" in chunk:
-            raise TurnError(400, chunk["error"])
-        return chunk["history_token_count"]
+            self.send_text(chunk["text"])
 
-    def send_chunk(self, text):
-        try:
-            if not self.headers_sent:
-                self.headers_sent = True
-                self.send_response(200)
-                self.send_header("Content-Type", "text/plain; charset=utf-8")
-                self.send_header("Transfer-Encoding", "chunked")
-                self.end_headers()
-            if content := text.encode():
+    def send_reply_headers(self, prompt_token_count):
+        self.headers_sent = True
+        with translate_client_errors():
+            self.send_response(200)
+            self.send_header("Content-Type", "text/plain; charset=utf-8")
+            self.send_header("Transfer-Encoding", "chunked")
+            self.send_header("Prompt-Token-Count", prompt_token_count)
+            self.end_headers()
+
+    def send_text(self, text):
+        if content := text.encode():
+            with translate_client_errors():
                 self.wfile.write(b"%x\r\n%b\r\n" % (len(content), content))
-        except OSError as error:
-            # As an OSError, this would make follow_task connect to the task again.
-            raise TurnError(499, "the client has disconnected") from error
 
 
 parser = argparse.ArgumentParser(description=__doc__)

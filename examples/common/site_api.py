@@ -24,17 +24,17 @@ class SiteApi:
         authority = city.get("authority_file")
         self.site_id = site_id
         self.urls = site["api_urls"]
+        self.headers = {"Authorization": "Bearer " + (directory / site["token_file"]).read_text().strip()}
         self.options = {
-            "headers": {"Authorization": "Bearer " + (directory / site["token_file"]).read_text().strip()},
             "timeout_s": TIMEOUT_S,
             "tls_context": ssl.create_default_context(cafile=directory / authority) if authority else None,
         }
 
-    async def call_node(self, node_url, method, path, body=None):
-        return await fetch_json(method, node_url + path, body, **self.options)
+    async def call_node(self, node_url, method, path, body=None, headers=None):
+        return await fetch_json(method, node_url + path, body, headers=self.headers | (headers or {}), **self.options)
 
     def stream_from_node(self, node_url, path):
-        return stream_lines("GET", node_url + path, **self.options)
+        return stream_lines("GET", node_url + path, headers=self.headers, **self.options)
 
 
 def is_retryable(error):

@@ -1,0 +1,187 @@
+#!/usr/bin/env python3
+"""Moves an example's task in a local city, and prints what its consumer sees of each move, as lines of JSON."""
+
+import argparse
+import asyncio
+import http.client
+import itertools
+import json
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+import uuid
+from contextlib import ExitStack
+from pathlib import Path
+
+EXAMPLES = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(EXAMPLES / "common"))
+
+from steps import FAULTS, MOVES, ORIGIN, LocalCity, wait_until
+
+# A phase is over once this many frames or tokens have followed it.
+SETTLING_COUNT = 30
+
+
+class Observer:
+    """Runs an example's programs, and records the arrival time and the sequence number of each frame or token."""
+
+    def __init__(self, directory, cleanup):
+        self.directory = directory
+        self.cleanup = cleanup
+        self.arrivals = []
+        self.errors = []
+
+    def start_program(self, *arguments):
+        process = self.cleanup.enter_context(subprocess.Popen([sys.executable, *arguments], stdout=subprocess.PIPE))
+        self.cleanup.callback(process.terminate)
+        return process.stdout
+
+    def start_gateway(self, example, *arguments):
+        programs = [EXAMPLES / "measure/emulate_links.py", EXAMPLES / example / "gateway.py"]
+        return self.start_program(*programs, "--dir", self.directory, "--site", ORIGIN, *arguments)
+
+    def start_thread(self, function, *arguments):
+        def run_function():
+            try:
+                function(*arguments)
+            except (OSError, ValueError, http.client.HTTPException) as error:
+                self.errors.append(repr(error))
+
+        threading.Thread(target=run_function, daemon=True).start()
+
+    def is_streaming(self):
+        return True
+
+
+class CameraObserver(Observer):
+    FRAMES_PER_VEHICLE = 60
+    FIRST_CROSSING_INDEX = 35
+
+    def create_task_fields(self):
+        results = self.start_program(EXAMPLES / "camera/consumer.py", "--port", "0")
+        port = int(results.readline().split()[-1])
+        self.start_thread(self.read_results, results)
+        fields = {"kind": "camera", "model": "detector", "uplink_mbps": 4, "on_origin_unreachable": "return"}
+        return {**fields, "parameters": f"127.0.0.1:{port}"}
+
+    def start_stream(self, task_id):
+        clip = self.directory / "clip.mp4"
+        subprocess.run([EXAMPLES / "camera/generate-clip", clip], check=True)
+        self.start_gateway("camera", task_id, clip)
+
+    def read_results(self, lines):
+        last = None
+        for result in map(json.loads, lines):
+            if result["accepted"]:
+                if last:
+                    self.check_result(last, result)
+                self.arrivals.append((result["arrival_s"], result["frame_index"]))
+                last = result
+
+    def check_result(self, last, result):
+        """Between adjacent frames of one execution, or across a planned move, the state must follow the clip."""
+        if result["frame_index"] - last["frame_index"] >= self.FRAMES_PER_VEHICLE // 3:
+            return  # After a fault, a task has an older checkpoint and has missed vehicles.
+        crossing_counts = [(each["frame_index"] - self.FIRST_CROSSING_INDEX) // self.FRAMES_PER_VEHICLE for each in (last, result)]
+        if result["vehicle_count"] - last["vehicle_count"] != crossing_counts[1] - crossing_counts[0]:
+            self.errors.append(f"vehicle_count does not follow the clip: {last}, then {result}")
+        if result["processed_frame_count"] <= last["processed_frame_count"]:
+            self.errors.append(f"processed_frame_count went back: {last}, then {result}")
+
+
+class ChatObserver(Observer):
+    """Asks for one long reply after another. The model counts, so the text alone shows a lost or repeated token."""
+
+    HISTORY_BYTES = 100 << 10
+    REPLY_TOKEN_COUNT = 450
+    WORD_COUNT = 1000
+    WORD_BYTES = len(" 0000")
+
+    replying = False
+
+    def create_task_fields(self):
+        return {"kind": "chat", "model": "assistant", "uplink_mbps": 1}
+
+    def start_stream(self, task_id):
+        port = int(self.start_gateway("chat", "--port", "0").readline().split()[-1])
+        self.start_thread(self.send_messages, f"http://127.0.0.1:{port}/{task_id}?max_tokens={self.REPLY_TOKEN_COUNT}")
+
+    def send_messages(self, url):
+        history = "".join(f" {index % self.WORD_COUNT:04}" for index in range(self.HISTORY_BYTES // self.WORD_BYTES))
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        prompt_token_counts = []
+        for message in itertools.chain([history], itertools.repeat("Go on.")):
+            with opener.open(url, message.encode()) as reply:
+                prompt_token_counts.append(int(reply.headers["Prompt-Token-Count"]))
+                self.read_reply(reply)
+            growths = {later - earlier for earlier, later in itertools.pairwise(prompt_token_counts)}
+            if len(growths) > 1 or min(growths, default=self.REPLY_TOKEN_COUNT) < self.REPLY_TOKEN_COUNT:
+                self.errors.append(f"equal turns did not grow the history equally: {prompt_token_counts}")
+
+    def read_reply(self, reply):
+        word_count, last_number = 0, None
+        while len(word := reply.read(self.WORD_BYTES)) == self.WORD_BYTES:
+            number, half = int(word), self.WORD_COUNT // 2
+            advance = 1 if last_number is None else (number - last_number + half) % self.WORD_COUNT - half
+            self.arrivals.append((time.monotonic(), (self.arrivals[-1][1] if self.arrivals else 0) + advance))
+            word_count, last_number = word_count + 1, number
+            self.replying = word_count < self.REPLY_TOKEN_COUNT
+        if word_count != self.REPLY_TOKEN_COUNT:
+            self.errors.append(f"a reply has {word_count} tokens instead of {self.REPLY_TOKEN_COUNT}")
+
+    def is_streaming(self):
+        return self.replying
+
+
+def summarize_arrivals(arrivals):
+    advances = [later[1] - earlier[1] for earlier, later in itertools.pairwise(arrivals)]
+    return {
+        "received_count": len(advances),
+        "lost_count": sum(advance - 1 for advance in advances if advance > 1),
+        "repeated_count": sum(1 - advance for advance in advances if advance < 1),
+        "longest_pause_ms": round(1000 * max(later[0] - earlier[0] for earlier, later in itertools.pairwise(arrivals))),
+    }
+
+
+async def wait_for_stream(observer):
+    expected_count = len(observer.arrivals) + SETTLING_COUNT
+    await wait_until("the stream continues", lambda: observer.errors or len(observer.arrivals) >= expected_count)
+    if observer.errors:
+        sys.exit(observer.errors[0])
+
+
+async def measure_steps(observer, arguments):
+    city = LocalCity(arguments.dir, f"measured-{uuid.uuid4().hex[:8]}", observer.create_task_fields())
+    await city.submit_task(city.task_id, accelerator_slots=1, machine=arguments.machine)
+    moves_in_stream = []
+    recorder = asyncio.create_task(city.record_executions(lambda: moves_in_stream.append(observer.is_streaming())))
+    observer.start_stream(city.task_id)
+    await wait_for_stream(observer)
+    first_arrival_index, first_move_index = len(observer.arrivals) - 1, len(moves_in_stream)
+    for name in arguments.steps:
+        async for phase in (MOVES | FAULTS)[name](city):
+            await wait_for_stream(observer)
+            arrivals, moves = observer.arrivals[first_arrival_index:], moves_in_stream[first_move_index:]
+            counts = {"move_count": len(moves), "mid_stream_move_count": sum(moves)}
+            print(json.dumps({"phase": phase, **counts, **summarize_arrivals(arrivals)}), flush=True)
+            first_arrival_index += len(arrivals) - 1
+            first_move_index += len(moves)
+    recorder.cancel()
+    return city
+
+
+async def run_measurement(arguments):
+    with ExitStack() as cleanup:
+        city = await measure_steps(OBSERVERS[arguments.example](arguments.dir, cleanup), arguments)
+    await city.call_origin("DELETE", f"/v1/tasks/{city.task_id}")
+
+
+OBSERVERS = {"camera": CameraObserver, "chat": ChatObserver}
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("example", choices=OBSERVERS)
+parser.add_argument("--dir", type=Path, required=True, help="the directory of cluster up, with the example's executor.json")
+parser.add_argument("--steps", nargs="+", choices=[*MOVES, *FAULTS], default=[*MOVES], help="default: all but the faults")
+parser.add_argument("--machine", type=int, default=0, help="the machine of the origin on which the task starts")
+asyncio.run(run_measurement(parser.parse_args()))

@@ -1,0 +1,189 @@
+"""The moves and faults that measure.py applies to a task in a local city.
+
+Each step starts and ends with the task at its origin. It yields the name of each of its phases when that is over.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+import uuid
+
+from site_api import SiteApi, is_retryable
+from task_follower import watch_executions
+
+ORIGIN = "harbor"
+WAIT_TIMEOUT_S = 120
+POLL_INTERVAL_S = 0.1
+OUTAGE_S = 60
+
+
+async def wait_until(description, condition):
+    """condition may be a coroutine function."""
+    deadline_s = time.monotonic() + WAIT_TIMEOUT_S
+    while not (await result if asyncio.iscoroutine(result := condition()) else result):
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"waited {WAIT_TIMEOUT_S} s until {description}")
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+class LocalCity:
+    def __init__(self, directory, task_id, task_fields):
+        self.directory = directory
+        self.task_id = task_id
+        self.task_fields = {"memory_mib": 256, "latency_limit_ms": 1000, "duration_s": 3600, **task_fields}
+        self.site = SiteApi(directory, ORIGIN)
+        self.nodes = [
+            node for node in json.loads((directory / "cluster.json").read_bytes())["nodes"] if node["site"] == ORIGIN
+        ]
+        self.executions = []
+
+    async def call_origin(self, method, path, body=None):
+        """Tries each node of the origin, with one idempotency key, until one answers."""
+        headers = {"Idempotency-Key": uuid.uuid4().hex}
+        answers = []
+
+        async def try_nodes():
+            for url in self.site.urls:
+                try:
+                    answers.append(await self.site.call_node(url, method, path, body, headers))
+                    return True
+                except OSError as error:
+                    if not is_retryable(error):
+                        raise
+
+        await wait_until(f"{ORIGIN} answers {method} {path}", try_nodes)
+        return answers[0]
+
+    async def request_placement(self, path, body=None):
+        """A city that has just started refuses until its nodes have reported their machines and measured their links."""
+
+        async def is_placed():
+            return (await self.call_origin("POST", path, body))["outcome"] == "placed"
+
+        await wait_until(f"POST {path} places the task", is_placed)
+
+    async def submit_task(self, task_id, **fields):
+        await self.request_placement("/v1/tasks", {"id": task_id, "host": ORIGIN, **self.task_fields, **fields})
+
+    async def record_executions(self, on_execution):
+        async for execution in watch_executions(self.site, self.task_id):
+            self.executions.append(execution)
+            on_execution()
+
+    @contextlib.asynccontextmanager
+    async def expect_move(self, *, to_origin):
+        known_count = len(self.executions)
+        yield
+        await wait_until(
+            f"{self.task_id} has moved {'to' if to_origin else 'from'} {ORIGIN}",
+            lambda: any((execution.site == ORIGIN) == to_origin for execution in self.executions[known_count:]),
+        )
+
+    async def wait_for_return(self):
+        await wait_until(f"{self.task_id} is at {ORIGIN}", lambda: self.executions[-1].site == ORIGIN)
+
+    async def get_machine(self):
+        return (await self.call_origin("GET", f"/v1/tasks/{self.task_id}"))["machine"]
+
+    async def stop_node(self, node, signal_number):
+        pid = (await self.site.call_node(node["api_url"], "GET", "/v1/node"))["pid"]
+        with open(os.pidfd_open(pid)) as process:
+            signal.pidfd_send_signal(process.fileno(), signal_number)
+            await wait_until(f"process {pid} has exited", lambda: select.select([process], [], [], 0)[0])
+
+    async def start_node(self, node):
+        with open(self.directory / "nodes" / f"{ORIGIN}.{node['machines'][0]}" / "node.log", "ab") as log:
+            subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+
+        async def is_ready():
+            with contextlib.suppress(OSError):
+                return (await self.site.call_node(node["api_url"], "GET", "/v1/node"))["ready"]
+
+        await wait_until(f"{node['api_url']} is ready", is_ready)
+
+    async def publish_partitions(self, partitions):
+        await self.call_origin("POST", "/v1/emulation", {"partitions": partitions, "isolated_nodes": [], "changed_links": []})
+
+
+async def offload_task(city):
+    async with city.expect_move(to_origin=False):
+        await city.request_placement(f"/v1/tasks/{city.task_id}/offload")
+    yield "offload"
+    await city.wait_for_return()
+    yield "return"
+
+
+async def overload_origin(city):
+    """Fills the origin to its high watermark with tasks that cannot move."""
+    site = await city.call_origin("GET", "/v1/site")
+    slot_count = site["capacity"]["accelerator_slots"] * site["policy"]["high_watermark"] / site["machine_count"]
+    filler_ids = [f"{city.task_id}-filler-{machine}" for machine in range(site["machine_count"])]
+    async with city.expect_move(to_origin=False):
+        for machine, filler_id in enumerate(filler_ids):
+            await city.submit_task(filler_id, machine=machine, accelerator_slots=slot_count, latency_limit_ms=1, priority=9)
+    yield "shed"
+    for filler_id in filler_ids:
+        await city.call_origin("DELETE", f"/v1/tasks/{filler_id}")
+    await city.wait_for_return()
+    yield "return"
+
+
+async def drain_machine(city):
+    path = f"/v1/machines/{await city.get_machine()}/drain"
+    async with city.expect_move(to_origin=True):
+        await city.call_origin("POST", path)
+    await city.call_origin("DELETE", path)
+    yield "machine drain"
+
+
+async def drain_origin(city):
+    async with city.expect_move(to_origin=False):
+        await city.call_origin("POST", "/v1/site/drain")
+    yield "site drain"
+    await city.call_origin("DELETE", "/v1/site/drain")
+    await city.wait_for_return()
+    yield "return"
+
+
+async def restart_nodes(city):
+    for node in city.nodes:
+        await city.stop_node(node, signal.SIGTERM)
+        await city.start_node(node)
+    await city.wait_for_return()
+    yield "rolling restart"
+
+
+async def cut_off_origin(city):
+    async with city.expect_move(to_origin=False):
+        await city.request_placement(f"/v1/tasks/{city.task_id}/offload")
+    yield "offload"
+    await city.publish_partitions([{"sites": [ORIGIN], "one_way": False}])
+    await asyncio.sleep(OUTAGE_S)
+    await city.publish_partitions([])
+    await city.wait_for_return()
+    yield "WAN cut"
+
+
+async def kill_voters(city):
+    """Kills two voters that do not run the task."""
+    machine, voters = await city.get_machine(), (await city.call_origin("GET", "/v1/site"))["voters"]
+    nodes = [node for node in city.nodes if node["machines"][0] in voters and machine not in node["machines"]][:2]
+    await asyncio.gather(*(city.stop_node(node, signal.SIGKILL) for node in nodes))
+    await asyncio.sleep(OUTAGE_S)
+    await asyncio.gather(*map(city.start_node, nodes))
+    yield "quorum loss"
+
+
+MOVES = {
+    "offload": offload_task,
+    "shed": overload_origin,
+    "machine-drain": drain_machine,
+    "site-drain": drain_origin,
+    "restart": restart_nodes,
+}
+FAULTS = {"wan-cut": cut_off_origin, "quorum-loss": kill_voters}
