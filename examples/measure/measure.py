@@ -12,6 +12,7 @@ import threading
 import time
 import urllib.request
 import uuid
+from collections import namedtuple
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -22,6 +23,8 @@ from steps import FAULTS, MOVES, ORIGIN, LocalCity, wait_until
 
 # A phase is over once this many frames or tokens have followed it.
 SETTLING_COUNT = 30
+
+Arrival = namedtuple("Arrival", ["time_s", "index"])
 
 
 class Observer:
@@ -68,7 +71,8 @@ class CameraObserver(Observer):
 
     def start_stream(self, task_id):
         clip = self.directory / "clip.mp4"
-        subprocess.run([EXAMPLES / "camera/generate-clip", clip], check=True)
+        if not clip.exists():
+            subprocess.run([EXAMPLES / "camera/generate-clip", clip], check=True)
         self.start_gateway("camera", task_id, clip)
 
     def read_results(self, lines):
@@ -77,7 +81,7 @@ class CameraObserver(Observer):
             if result["accepted"]:
                 if last:
                     self.check_result(last, result)
-                self.arrivals.append((result["arrival_s"], result["frame_index"]))
+                self.arrivals.append(Arrival(result["arrival_s"], result["frame_index"]))
                 last = result
 
     def check_result(self, last, result):
@@ -125,7 +129,7 @@ class ChatObserver(Observer):
         while len(word := reply.read(self.WORD_BYTES)) == self.WORD_BYTES:
             number, half = int(word), self.WORD_COUNT // 2
             advance = 1 if last_number is None else (number - last_number + half) % self.WORD_COUNT - half
-            self.arrivals.append((time.monotonic(), (self.arrivals[-1][1] if self.arrivals else 0) + advance))
+            self.arrivals.append(Arrival(time.monotonic(), (self.arrivals[-1].index if self.arrivals else 0) + advance))
             word_count, last_number = word_count + 1, number
             self.replying = word_count < self.REPLY_TOKEN_COUNT
         if word_count != self.REPLY_TOKEN_COUNT:
@@ -135,13 +139,14 @@ class ChatObserver(Observer):
         return self.replying
 
 
-def summarize_arrivals(arrivals):
-    advances = [later[1] - earlier[1] for earlier, later in itertools.pairwise(arrivals)]
+def summarize_streams(streams):
+    intervals = [interval for arrivals in streams for interval in itertools.pairwise(arrivals)]
+    advances = [later.index - earlier.index for earlier, later in intervals]
     return {
         "received_count": len(advances),
         "lost_count": sum(advance - 1 for advance in advances if advance > 1),
         "repeated_count": sum(1 - advance for advance in advances if advance < 1),
-        "longest_pause_ms": round(1000 * max(later[0] - earlier[0] for earlier, later in itertools.pairwise(arrivals))),
+        "longest_pause_ms": round(1000 * max(later.time_s - earlier.time_s for earlier, later in intervals)),
     }
 
 
@@ -152,30 +157,41 @@ async def wait_for_stream(observer):
         sys.exit(observer.errors[0])
 
 
-async def measure_steps(observer, arguments):
-    city = LocalCity(arguments.dir, f"measured-{uuid.uuid4().hex[:8]}", observer.create_task_fields())
-    await city.submit_task(city.task_id, accelerator_slots=1, machine=arguments.machine)
-    moves_in_stream = []
-    recorder = asyncio.create_task(city.record_executions(lambda: moves_in_stream.append(observer.is_streaming())))
-    observer.start_stream(city.task_id)
+async def collect_arrivals(observer):
+    """Returns the arrivals since the last call. They start with that call's last one, so that no interval is omitted."""
     await wait_for_stream(observer)
-    first_arrival_index, first_move_index = len(observer.arrivals) - 1, len(moves_in_stream)
+    arrivals = observer.arrivals.copy()
+    del observer.arrivals[: len(arrivals) - 1]
+    return arrivals
+
+
+async def measure_steps(observers, arguments):
+    task_ids = [f"{arguments.example}-{uuid.uuid4().hex[:8]}" for _ in observers]
+    task_fields = [observer.create_task_fields() for observer in observers]
+    city = LocalCity(arguments.dir, task_ids, task_fields[0])
+    for observer, task_id, fields, machine in zip(observers, task_ids, task_fields, arguments.machines):
+        await city.submit_task(task_id, machine=machine, **fields)
+        observer.start_stream(task_id)
+    moves_in_stream = []
+    recorder = asyncio.create_task(city.record_executions(lambda: moves_in_stream.append(observers[0].is_streaming())))
+    await asyncio.gather(*map(collect_arrivals, observers))
+    moves_in_stream.clear()
     for name in arguments.steps:
         async for phase in (MOVES | FAULTS)[name](city):
-            await wait_for_stream(observer)
-            arrivals, moves = observer.arrivals[first_arrival_index:], moves_in_stream[first_move_index:]
-            counts = {"move_count": len(moves), "mid_stream_move_count": sum(moves)}
-            print(json.dumps({"phase": phase, **counts, **summarize_arrivals(arrivals)}), flush=True)
-            first_arrival_index += len(arrivals) - 1
-            first_move_index += len(moves)
+            streams = await asyncio.gather(*map(collect_arrivals, observers))
+            counts = {"move_count": len(moves_in_stream), "mid_stream_move_count": sum(moves_in_stream)}
+            print(json.dumps({"example": arguments.example, "phase": phase, **counts, **summarize_streams(streams)}), flush=True)
+            moves_in_stream.clear()
     recorder.cancel()
     return city
 
 
 async def run_measurement(arguments):
     with ExitStack() as cleanup:
-        city = await measure_steps(OBSERVERS[arguments.example](arguments.dir, cleanup), arguments)
-    await city.call_origin("DELETE", f"/v1/tasks/{city.task_id}")
+        observers = [OBSERVERS[arguments.example](arguments.dir, cleanup) for _ in arguments.machines]
+        city = await measure_steps(observers, arguments)
+    for task_id in city.task_ids:
+        await city.call_origin("DELETE", f"/v1/tasks/{task_id}")
 
 
 OBSERVERS = {"camera": CameraObserver, "chat": ChatObserver}
@@ -183,5 +199,5 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("example", choices=OBSERVERS)
 parser.add_argument("--dir", type=Path, required=True, help="the directory of cluster up, with the example's executor.json")
 parser.add_argument("--steps", nargs="+", choices=[*MOVES, *FAULTS], default=[*MOVES], help="default: all but the faults")
-parser.add_argument("--machine", type=int, default=0, help="the machine of the origin on which the task starts")
+parser.add_argument("--machines", type=int, nargs="+", default=[0], help="a task starts on each of these machines of the origin")
 asyncio.run(run_measurement(parser.parse_args()))

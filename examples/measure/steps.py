@@ -20,6 +20,9 @@ ORIGIN = "harbor"
 WAIT_TIMEOUT_S = 120
 POLL_INTERVAL_S = 0.1
 OUTAGE_S = 60
+# Several lease durations, so that a task that stops because an outage has ended counts too.
+RECOVERY_S = 10
+COMMON_TASK_FIELDS = {"accelerator_slots": 1, "memory_mib": 256, "latency_limit_ms": 1000, "duration_s": 3600}
 
 
 async def wait_until(description, condition):
@@ -32,10 +35,13 @@ async def wait_until(description, condition):
 
 
 class LocalCity:
-    def __init__(self, directory, task_id, task_fields):
+    """The steps move the first of task_ids. The others are only observed."""
+
+    def __init__(self, directory, task_ids, task_fields):
         self.directory = directory
-        self.task_id = task_id
-        self.task_fields = {"memory_mib": 256, "latency_limit_ms": 1000, "duration_s": 3600, **task_fields}
+        self.task_ids = task_ids
+        self.task_id = task_ids[0]
+        self.task_fields = COMMON_TASK_FIELDS | task_fields
         self.site = SiteApi(directory, ORIGIN)
         self.nodes = [
             node for node in json.loads((directory / "cluster.json").read_bytes())["nodes"] if node["site"] == ORIGIN
@@ -84,11 +90,15 @@ class LocalCity:
             lambda: any((execution.site == ORIGIN) == to_origin for execution in self.executions[known_count:]),
         )
 
+    async def request_offload(self):
+        async with self.expect_move(to_origin=False):
+            await self.request_placement(f"/v1/tasks/{self.task_id}/offload")
+
     async def wait_for_return(self):
         await wait_until(f"{self.task_id} is at {ORIGIN}", lambda: self.executions[-1].site == ORIGIN)
 
-    async def get_machine(self):
-        return (await self.call_origin("GET", f"/v1/tasks/{self.task_id}"))["machine"]
+    async def get_machine(self, task_id):
+        return (await self.call_origin("GET", f"/v1/tasks/{task_id}"))["machine"]
 
     async def stop_node(self, node, signal_number):
         pid = (await self.site.call_node(node["api_url"], "GET", "/v1/node"))["pid"]
@@ -111,8 +121,7 @@ class LocalCity:
 
 
 async def offload_task(city):
-    async with city.expect_move(to_origin=False):
-        await city.request_placement(f"/v1/tasks/{city.task_id}/offload")
+    await city.request_offload()
     yield "offload"
     await city.wait_for_return()
     yield "return"
@@ -134,7 +143,7 @@ async def overload_origin(city):
 
 
 async def drain_machine(city):
-    path = f"/v1/machines/{await city.get_machine()}/drain"
+    path = f"/v1/machines/{await city.get_machine(city.task_id)}/drain"
     async with city.expect_move(to_origin=True):
         await city.call_origin("POST", path)
     await city.call_origin("DELETE", path)
@@ -159,23 +168,27 @@ async def restart_nodes(city):
 
 
 async def cut_off_origin(city):
-    async with city.expect_move(to_origin=False):
-        await city.request_placement(f"/v1/tasks/{city.task_id}/offload")
+    await city.request_offload()
     yield "offload"
     await city.publish_partitions([{"sites": [ORIGIN], "one_way": False}])
     await asyncio.sleep(OUTAGE_S)
     await city.publish_partitions([])
+    await asyncio.sleep(RECOVERY_S)
     await city.wait_for_return()
     yield "WAN cut"
 
 
 async def kill_voters(city):
-    """Kills two voters that do not run the task."""
-    machine, voters = await city.get_machine(), (await city.call_origin("GET", "/v1/site"))["voters"]
-    nodes = [node for node in city.nodes if node["machines"][0] in voters and machine not in node["machines"]][:2]
+    """Kills two voters that run none of the tasks."""
+    machines = {await city.get_machine(task_id) for task_id in city.task_ids}
+    voters = (await city.call_origin("GET", "/v1/site"))["voters"]
+    nodes = [node for node in city.nodes if node["machines"][0] in voters and machines.isdisjoint(node["machines"])][:2]
+    if len(nodes) < 2:
+        raise SystemExit(f"--machines must omit two of the voters {voters}, but the tasks run on {sorted(machines)}")
     await asyncio.gather(*(city.stop_node(node, signal.SIGKILL) for node in nodes))
     await asyncio.sleep(OUTAGE_S)
     await asyncio.gather(*map(city.start_node, nodes))
+    await asyncio.sleep(RECOVERY_S)
     yield "quorum loss"
 
 
