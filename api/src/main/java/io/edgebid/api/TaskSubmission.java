@@ -1,12 +1,13 @@
 package io.edgebid.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body of {@code POST /v1/tasks}. The constructor throws {@link IllegalArgumentException} for an invalid field.
+ * The body of {@code POST /v1/tasks} and {@code PUT /v1/tasks/{id}}. The constructor throws {@link IllegalArgumentException} for an invalid field.
  *
- * @param durationS running time, carried across moves
+ * @param durationS running time, carried across moves; {@link ApiLimits#MAX_DURATION_S} for a task that runs until it is cancelled
  * @param priority higher first
  * @param forwardingMbps uplink that the origin commits while the task runs elsewhere
  * @param machine run on this machine of {@code host}, or else of the origin, or refuse
@@ -23,7 +24,10 @@ public record TaskSubmission(
         int memoryMib,
         int uplinkMbps,
         double latencyLimitMs,
+
+        @JsonProperty(defaultValue = "" + ApiLimits.MAX_DURATION_S)
         double durationS,
+
         @Nullable Integer priority,
         @Nullable Integer forwardingMbps,
         @Nullable Integer machine,

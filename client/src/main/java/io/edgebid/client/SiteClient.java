@@ -6,6 +6,8 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DiffAnswer;
+import io.edgebid.api.DiffRequest;
 import io.edgebid.api.DrainStatus;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.EventFilter;
@@ -89,7 +91,21 @@ public final class SiteClient {
     }
 
     public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task, String idempotencyKey) {
-        return requestPlacement(task.id(), "/v1/tasks", task, idempotencyKey);
+        return requestPlacement(POST, task.id(), "/v1/tasks", task, idempotencyKey);
+    }
+
+    /** Creates the task, or changes the one with its id by a move. Does nothing if that is unchanged. */
+    public CompletableFuture<PlacementAnswer> putTask(TaskSubmission task) {
+        return putTask(task, generateKey());
+    }
+
+    public CompletableFuture<PlacementAnswer> putTask(TaskSubmission task, String idempotencyKey) {
+        return requestPlacement(HttpMethod.PUT, task.id(), formatTaskTarget(task.id(), ""), task, idempotencyKey);
+    }
+
+    /** Says what {@link #putTask} would do with each task. Their JSON must fit in {@link ApiLimits#MAX_BODY_BYTES}. */
+    public CompletableFuture<DiffAnswer> diffTasks(List<TaskSubmission> tasks) {
+        return callLeader(POST, "/v1/diff", new DiffRequest(tasks), generateKey(), DiffAnswer.class);
     }
 
     /** Predicts where the task fits, without holding capacity. A read-only token suffices. */
@@ -283,12 +299,12 @@ public final class SiteClient {
     private CompletableFuture<PlacementAnswer> requestMove(
             String taskId, String suffix, @Nullable Double maxPreparationS, String idempotencyKey) {
         MoveRequest body = maxPreparationS == null ? null : new MoveRequest(maxPreparationS);
-        return requestPlacement(taskId, formatTaskTarget(taskId, suffix), body, idempotencyKey);
+        return requestPlacement(POST, taskId, formatTaskTarget(taskId, suffix), body, idempotencyKey);
     }
 
     private CompletableFuture<PlacementAnswer> requestPlacement(
-            String taskId, String target, @Nullable Object body, String idempotencyKey) {
-        return callLeader(POST, target, body, idempotencyKey, PlacementAnswer.class)
+            HttpMethod method, String taskId, String target, @Nullable Object body, String idempotencyKey) {
+        return callLeader(method, target, body, idempotencyKey, PlacementAnswer.class)
                 .exceptionallyCompose(failure -> failure instanceof ApiException e && e.isOutcomeUnknown()
                         ? CompletableFuture.completedFuture(PlacementAnswer.createUnknown(
                                 taskId, e.getProblem().detail()))

@@ -7,6 +7,7 @@ import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.DryRun;
+import io.edgebid.core.origin.Placements;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -16,8 +17,11 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.ShedPlan;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskDiff;
+import io.edgebid.core.proto.TaskDiffs;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskSpecs;
 import io.edgebid.core.proto.TaskState;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
@@ -54,6 +58,14 @@ final class RequestHandler {
                         request.getSubmit().getSpec().getId(),
                         firstSentNanos,
                         open -> submit(request, open, firstSentNanos));
+            case PUT_TASK ->
+                executePlacement(
+                        caller,
+                        request,
+                        request.getPutTask().getSpec().getId(),
+                        firstSentNanos,
+                        open -> put(request.getPutTask(), open, firstSentNanos));
+            case DIFF_TASKS -> answerRead(caller, diffTasks(request.getDiffTasks()));
             case OFFLOAD_TASK_ID ->
                 executeMove(caller, request, request.getOffloadTaskId(), MoveCause.MOVE_CAUSE_OFFLOAD, firstSentNanos);
             case RECALL_TASK_ID ->
@@ -140,6 +152,42 @@ final class RequestHandler {
         }
     }
 
+    private void put(SubmitTask submission, OpenRequest open, long firstSentNanos) {
+        TaskRecord task = tasks.findById(submission.getSpec().getId());
+        String error = RequestValidation.findPutError(context, submission, task);
+        if (error != null) {
+            requests.answer(open, createInvalidReply(error));
+        } else if (task == null || TaskTable.hasEnded(task)) {
+            components.moves.submit(applySiteSettings(submission), open, firstSentNanos);
+        } else {
+            components.moves.update(task, resolveUpdate(task, submission.getSpec()), open, firstSentNanos);
+        }
+    }
+
+    private ClientReply diffTasks(TaskSpecs specs) {
+        TaskDiffs.Builder diffs = TaskDiffs.newBuilder();
+        for (TaskSpec spec : specs.getTasksList()) {
+            TaskRecord task = tasks.findById(spec.getId());
+            TaskDiff.Builder diff = diffs.addTasksBuilder().setTaskId(spec.getId());
+            if (task != null && !TaskTable.hasEnded(task)) {
+                TaskSpec current = Placements.getDeclaredSpec(task);
+                TaskSpec next = resolveUpdate(task, spec);
+                diff.setExists(true);
+                TaskSpec.getDescriptor().getFields().stream()
+                        .filter(field -> !current.getField(field).equals(next.getField(field)))
+                        .forEach(field -> diff.addFields(field.getName()));
+            }
+        }
+        return ClientReply.newBuilder().setDiffs(diffs).build();
+    }
+
+    /** Whether a task needs a process depends on which workers have reported, which must not count as a change. */
+    private TaskSpec resolveUpdate(TaskRecord task, TaskSpec spec) {
+        return applySiteSettings(SubmitTask.newBuilder().setSpec(spec).build()).getSpec().toBuilder()
+                .setProcessRequired(task.getSpec().getProcessRequired())
+                .build();
+    }
+
     private ClientReply predictReply(SubmitTask submission) {
         ClientReply error = findSubmissionError(submission);
         DryRun dryRun = new DryRun(context, components.peers, components.capacity);
@@ -166,7 +214,8 @@ final class RequestHandler {
         if (tasks.findById(taskId) != null) {
             return Replies.createError(
                     ErrorCode.ERROR_CODE_TASK_EXISTS,
-                    "a task with id " + taskId + " already exists, or ended in the last 10 minutes");
+                    "a task with id " + taskId
+                            + " already exists, or ended in the last 10 minutes; PUT changes it or reuses the id");
         }
         String error = RequestValidation.findError(context, submission);
         return error == null ? null : createInvalidReply(error);

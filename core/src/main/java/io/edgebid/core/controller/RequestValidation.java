@@ -1,9 +1,11 @@
 package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the names in a request against the directory. Each method returns the error message, or null. */
@@ -27,6 +29,20 @@ final class RequestValidation {
             return "host must be a site of this city, got " + host;
         }
         return findMachineError(directory.getSite(host), submission.getMachine());
+    }
+
+    /** {@code task} is the stored one with the submission's id, if there is one. */
+    static @Nullable String findPutError(LeaderContext context, SubmitTask submission, @Nullable TaskRecord task) {
+        if (task != null && !context.getLedger().hasFormat(4)) {
+            return "a task cannot be changed, nor its id reused, until every voter of site " + context.getSiteId()
+                    + " has release 0.4.0";
+        }
+        int forwardingMbps = submission.getSpec().getForwardingMbps();
+        if (task != null && !TaskTable.hasEnded(task) && task.getSpec().getForwardingMbps() != forwardingMbps) {
+            return "forwarding_mbps must stay %d until the task has ended, got %d"
+                    .formatted(task.getSpec().getForwardingMbps(), forwardingMbps);
+        }
+        return findError(context, submission);
     }
 
     static @Nullable String findMachineError(Site site, int machine) {

@@ -29,7 +29,11 @@ final class Retention {
         TaskTable tasks = context.getLedger().getTasks();
         int taskCount = Math.min(tasks.countRemovable(cutoffNanos), MAX_TASK_REMOVAL_COUNT);
         for (int index = 0; index < taskCount; index++) {
-            context.write(LedgerRecord.newBuilder().setRemoveTaskId(tasks.getOldestReleasedId()));
+            String taskId = tasks.getOldestReleasedId();
+            context.write(
+                    tasks.containsLive(taskId)
+                            ? LedgerRecord.newBuilder().setRemoveOldestReleasedTask(true)
+                            : LedgerRecord.newBuilder().setRemoveTaskId(taskId));
             context.endTransaction();
         }
     }

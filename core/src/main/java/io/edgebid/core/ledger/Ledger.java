@@ -143,6 +143,7 @@ public final class Ledger {
                         record.getPutTombstone().getOrigin(),
                         record.getPutTombstone().getAttemptId());
             case PUT_TASK -> tasks.put(record.getPutTask(), timeNanos);
+            case REMOVE_OLDEST_RELEASED_TASK -> tasks.removeOldestReleased();
             case REMOVE_TASK_ID -> tasks.remove(record.getRemoveTaskId());
             case PUT_OUTCOME -> outcomes.put(record.getPutOutcome(), timeNanos);
             case REMOVE_OLDEST_OUTCOME_COUNT ->

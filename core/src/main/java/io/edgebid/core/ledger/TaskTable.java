@@ -69,6 +69,11 @@ public final class TaskTable {
         return task != null ? task : findReleased(taskId);
     }
 
+    /** Returns whether a task with this id exists and is not released. It hides any released one with the same id. */
+    public boolean containsLive(String taskId) {
+        return byId.containsKey(taskId);
+    }
+
     public boolean isFull() {
         return byId.size() >= Ledger.MAX_LIVE_TASK_COUNT || sizeBytes >= Ledger.MAX_TABLE_BYTES;
     }
@@ -244,6 +249,11 @@ public final class TaskTable {
             released.removeOldest(1);
         }
         epochFloor = Math.max(epochFloor, task.getEpoch());
+    }
+
+    /** The later task with its id has higher epochs, so the floor stays. */
+    void removeOldestReleased() {
+        released.removeOldest(1);
     }
 
     /** Leaves out the released tasks. */

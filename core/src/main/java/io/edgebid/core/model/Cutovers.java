@@ -18,7 +18,7 @@ public final class Cutovers {
     /** Returns the time from the start of a move to its cutover deadline, unless its request or eviction has another. */
     public static long getDefaultMaxPreparation(MoveCause cause) {
         return switch (cause) {
-            case MOVE_CAUSE_RETURN, MOVE_CAUSE_RECALL, MOVE_CAUSE_DRAIN -> MAX_PREPARATION;
+            case MOVE_CAUSE_RETURN, MOVE_CAUSE_RECALL, MOVE_CAUSE_DRAIN, MOVE_CAUSE_UPDATE -> MAX_PREPARATION;
             case MOVE_CAUSE_OFFLOAD, MOVE_CAUSE_WATERMARK, MOVE_CAUSE_LATENCY, MOVE_CAUSE_UNSPECIFIED, UNRECOGNIZED ->
                 URGENT_PREPARATION;
             case MOVE_CAUSE_MAKE_ROOM -> Timing.DECISION_DEADLINE - Timing.HANDOVER_BUDGET;

@@ -13,7 +13,7 @@ public final class RequestClasses {
     private RequestClasses() {}
 
     public static RequestClass classifyRequest(ClientRequest request) {
-        if (request.hasSubmit()) {
+        if (request.hasSubmit() || request.hasPutTask()) {
             return RequestClass.REQUEST_CLASS_SUBMISSION;
         }
         if (request.hasShedTaskCount() || IdempotencyKeys.isDerived(request.getIdempotencyKey())) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task that needs another site.
  *
- * @param sourceSite the site that it runs at and must leave; null if it runs nowhere
+ * @param sourceSite the site that it runs at and must leave; null if it runs nowhere, or may stay at that site
  * @param targetSite the only site that may take it; null for any
  * @param targetMachine the only machine of {@code targetSite} that may take it; null for any
  * @param failures null if no execution of the task has failed
@@ -52,7 +52,9 @@ public record Demand(
         boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
         return new Demand(
                 Checkpoints.describeRequirements(task.getSpec(), task.getCheckpoint()),
-                task.hasPlacement() ? task.getPlacement().getSite() : null,
+                task.hasPlacement() && cause != MoveCause.MOVE_CAUSE_UPDATE
+                        ? task.getPlacement().getSite()
+                        : null,
                 deadlineNanos,
                 cause,
                 homeward ? origin : null,

@@ -37,7 +37,7 @@ final class ForwardingUplink {
             resizeUplink(task.getPlacement(), spec.getUplinkMbps());
         } else if (reserved == null && isRequired(task)) {
             if (!hasUplink(spec.getForwardingMbps())) {
-                resizeUplink(task.getSource(), spec.getUplinkMbps() - computeLendableMbps(task));
+                resizeUplink(task.getSource(), getSourceSpec(task).getUplinkMbps() - computeLendableMbps(task));
             }
             TaskSpec uplink = TaskSpec.newBuilder()
                     .setId(spec.getId())
@@ -51,10 +51,14 @@ final class ForwardingUplink {
 
     /** A task suspended at its origin can lend its own uplink to its forwarding, so a full site can still shed. */
     private int computeLendableMbps(TaskRecordOrBuilder task) {
-        TaskSpec spec = task.getSpec();
+        TaskSpec spec = getSourceSpec(task);
         return context.isLocal(task.getSource().getSite())
                 ? Math.min(spec.getUplinkMbps(), spec.getForwardingMbps())
                 : 0;
+    }
+
+    private static TaskSpec getSourceSpec(TaskRecordOrBuilder task) {
+        return task.hasPreviousSpec() ? task.getPreviousSpec() : task.getSpec();
     }
 
     /** {@code placement} is local or absent. A reservation id names fixed amounts, so a new amount takes a new id. */

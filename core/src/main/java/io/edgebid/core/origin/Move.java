@@ -6,6 +6,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskSpec;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One task's way from a request to the decision, after which its record has the {@link MoveState}. */
 public final class Move {
     final Demand demand;
+    /** As the task's record has it at the winner, without what only the announcement needs. */
     final TaskSpec spec;
 
     /** Null for a move that no client asked for. */
@@ -36,9 +38,9 @@ public final class Move {
     @Nullable
     DeclineReason localDecline;
 
-    Move(Demand demand, @Nullable OpenRequest request) {
+    Move(TaskSpec spec, Demand demand, @Nullable OpenRequest request) {
         this.demand = demand;
-        this.spec = demand.spec();
+        this.spec = spec;
         this.request = request;
         this.startNanos = demand.deadlineNanos() - Timing.DECISION_DEADLINE;
         this.cutoverNanos = startNanos;
@@ -51,6 +53,10 @@ public final class Move {
     /** Returns whether the move was placed or refused. */
     public boolean isClosed() {
         return state.isDecided();
+    }
+
+    boolean isUpdate() {
+        return demand.cause() == MoveCause.MOVE_CAUSE_UPDATE;
     }
 
     MoveState getState() {

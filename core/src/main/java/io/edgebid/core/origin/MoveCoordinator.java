@@ -1,5 +1,7 @@
 package io.edgebid.core.origin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
@@ -8,6 +10,7 @@ import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
@@ -19,6 +22,7 @@ import io.edgebid.core.origin.MoveState.Negotiating;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -30,10 +34,12 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a task from a request up to the decision: finds a site, and passes it to {@link Suspensions}. These are the
@@ -77,10 +83,11 @@ public final class MoveCoordinator {
     /** Places a new task here if it fits, and otherwise elsewhere, unless it is pinned to a site or a machine. */
     public void submit(SubmitTask submission, OpenRequest request, long firstSentNanos) {
         Demand demand = Demand.ofSubmission(submission, context.getSiteId(), firstSentNanos + Timing.DECISION_DEADLINE);
-        Move move = new Move(demand, request.toBuilder().setSubmission(true).build());
+        Move move = new Move(
+                demand.spec(), demand, request.toBuilder().setSubmission(true).build());
         manager.recordTask(move.spec);
-        if (isMoving(move.spec.getId())) {
-            // Not a conflict, since the earlier submission may still be refused.
+        if (isMoving(move.spec.getId()) || tasks.containsLive(move.spec.getId())) {
+            // Not a conflict, since the earlier submission may still be refused, and an ended task is about to stop.
             moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         } else if (tasks.isFull()) {
             moves.refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
@@ -92,7 +99,86 @@ public final class MoveCoordinator {
     /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
     public void moveOnRequest(
             TaskRecord stored, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
-        TaskRecord task = isReplaceable(stored, cause)
+        // Its answer would replace the update that is owed.
+        boolean updating = stored.getOwedMove().hasSpec();
+        TaskRecord task = updating
+                ? stored
+                : endUnrequestedMove(stored, stored.getOwedMove().getCause() != cause);
+        Move move = createMove(task, cause, request, firstSentNanos);
+        move.cutoverNanos = cutoverNanos;
+        RefusalReason reason = findRefusalReason(move, task);
+        if (reason != null || updating) {
+            moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
+        } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
+            start(move);
+        } else if (isRunning(task)) {
+            origin.answerInPlace(task, request);
+        } else {
+            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+        }
+    }
+
+    /** Changes a task that has not ended to {@code spec}, by a move that may stay at its site. */
+    public void update(TaskRecord stored, TaskSpec spec, OpenRequest request, long firstSentNanos) {
+        MoveCause owedCause = stored.getOwedMove().getCause();
+        boolean repeated = spec.equals(Placements.getDeclaredSpec(stored));
+        // Its answer would replace the offload or recall that is owed.
+        boolean blocked = owedCause == MoveCause.MOVE_CAUSE_OFFLOAD || owedCause == MoveCause.MOVE_CAUSE_RECALL;
+        TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, /* abortsPreparation= */ true);
+        Move move = createMove(
+                task.toBuilder().setSpec(spec).clearFailures().build(),
+                MoveCause.MOVE_CAUSE_UPDATE,
+                request,
+                firstSentNanos);
+        move.cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_UPDATE);
+        RefusalReason reason = blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task);
+        if (repeated) {
+            answerUnchanged(task, request);
+        } else if (reason != null) {
+            moves.refuse(move, reason, List.of());
+        } else if (spec.equals(task.getSpec()) && isRunning(task)) {
+            origin.answerInPlace(task, request);
+        } else {
+            start(move);
+        }
+    }
+
+    private void answerUnchanged(TaskRecord task, OpenRequest request) {
+        Move other = moves.findMove(task.getSpec().getId());
+        boolean updating = task.getOwedMove().hasSpec();
+        // An update whose request is still open may yet change the spec, or change it back.
+        if ((other != null && other.isUpdate() && other.request != null)
+                || (task.hasPreviousSpec() && task.hasRequest())
+                || (task.getPreparation().getWinner().hasSpec()
+                        && task.getPreparation().hasRequest())
+                || !(updating ? task.hasPlacement() : isRunning(task))) {
+            requests.answer(
+                    request,
+                    Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));
+            return;
+        }
+        Placement placement = task.getPreparation().getWinner().hasSpec()
+                ? task.getPreparation().getWinner()
+                : task.getPlacement();
+        requests.answer(
+                request,
+                ClientReply.newBuilder()
+                        .setAnswer(Placements.describeWinner(task.getSpec().getId(), placement, !updating)
+                                .setPreparing(updating && TaskCounts.isPreparing(task)))
+                        .build());
+    }
+
+    /** Between two executions or on a silent machine, a task's fencing token may be stale. */
+    private boolean isRunning(TaskRecord task) {
+        return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING && !suspensions.isOnSilentMachine(task);
+    }
+
+    /** A move that no client waits for gives way to a request. So does its preparation, which can take minutes. */
+    private TaskRecord endUnrequestedMove(TaskRecord stored, boolean abortsPreparation) {
+        TaskRecord task = abortsPreparation
+                        && MoveState.of(stored) instanceof Preparing
+                        && !stored.getPreparation().hasRequest()
+                        && !isHostUnreachable(stored)
                 ? origin.getPreparations().abortPreparation(stored, AbortCause.REPLACED)
                 : stored;
         Move unrequested = moves.findMove(task.getSpec().getId());
@@ -102,35 +188,26 @@ public final class MoveCoordinator {
                 && (Demand.isBackground(unrequested.demand.cause()) || (task.hasOwedMove() && task.hasPlacement()))) {
             moves.refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
-        Move move = new Move(createDemand(task, cause, firstSentNanos), request);
-        move.cutoverNanos = cutoverNanos;
-        if (TaskTable.hasEnded(task)) {
-            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_ENDED, List.of());
-        } else if (isHostUnreachable(task)) {
-            moves.refuse(move, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE, List.of());
-        } else if (Checkpoints.isTooLarge(task.getCheckpointError())
-                && task.hasPlacement()
-                && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
-            moves.refuse(move, RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE, List.of());
-        } else if (!isIdle(task) || suspensions.isBlockedByMachine(move, task)) {
-            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
-        } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
-            start(move);
-        } else if (TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING
-                && !suspensions.isOnSilentMachine(task)) {
-            origin.answerInPlace(task, request);
-        } else {
-            // It is at home between two executions or on a silent machine, so its fencing token may be stale.
-            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
-        }
+        return task;
     }
 
-    /** A preparation can take minutes, so it gives way to a request, unless that repeats the move that is owed. */
-    private static boolean isReplaceable(TaskRecord task, MoveCause cause) {
-        return MoveState.of(task) instanceof Preparing
-                && !task.getPreparation().hasRequest()
-                && task.getOwedMove().getCause() != cause
-                && !isHostUnreachable(task);
+    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task) {
+        if (TaskTable.hasEnded(task)) {
+            return RefusalReason.REFUSAL_REASON_TASK_ENDED;
+        }
+        if (isHostUnreachable(task)) {
+            return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+        }
+        if (Checkpoints.isTooLarge(task.getCheckpointError())
+                && task.hasPlacement()
+                && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
+            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
+        }
+        // An update may be what lets a pending task fit.
+        boolean idle = move.isUpdate() && !task.hasPlacement()
+                ? !isMoving(task.getSpec().getId())
+                : isIdle(task);
+        return idle && !suspensions.isBlockedByMachine(move, task) ? null : RefusalReason.REFUSAL_REASON_TASK_BUSY;
     }
 
     /** Decides or refuses the request's move, unless that has been decided. */
@@ -185,7 +262,13 @@ public final class MoveCoordinator {
 
     /** The same, with the time at which the source stops even if the winner is not prepared. */
     public void relocate(TaskRecord task, MoveCause cause, long cutoverNanos, Consumer<RefusalReason> onRefused) {
-        Move move = new Move(createDemand(task, cause, context.getNowNanos()), null);
+        TaskRecord moved = cause == MoveCause.MOVE_CAUSE_UPDATE
+                ? task.toBuilder()
+                        .setSpec(Placements.getDeclaredSpec(task))
+                        .clearFailures()
+                        .build()
+                : task;
+        Move move = createMove(moved, cause, null, context.getNowNanos());
         move.cutoverNanos = cutoverNanos;
         move.onRefused = onRefused;
         start(move);
@@ -214,7 +297,7 @@ public final class MoveCoordinator {
                     ? ReservationState.RESERVATION_STATE_AWARDED
                     : ReservationState.RESERVATION_STATE_SUSPENDED;
             Reservation reservation = context.writeReservation(
-                    capacity.assignMachine(context.createReservation(move.spec, state), machine, terms)
+                    capacity.assignMachine(context.createReservation(move.demand.spec(), state), machine, terms)
                             .setCause(move.demand.cause()));
             suspensions.handOver(
                     move,
@@ -240,7 +323,7 @@ public final class MoveCoordinator {
         }
     }
 
-    private Demand createDemand(TaskRecord task, MoveCause cause, long startNanos) {
+    private Move createMove(TaskRecord task, MoveCause cause, @Nullable OpenRequest request, long startNanos) {
         // A task at its origin has its periodic checkpoints in its reservation alone.
         Reservation local = context.isLocal(task.getPlacement().getSite())
                 ? context.getLedger()
@@ -252,11 +335,12 @@ public final class MoveCoordinator {
                                 != task.getCheckpoint().hasBlob()
                 ? task.toBuilder().setCheckpoint(local.getCheckpoint()).build()
                 : task;
-        return Demand.ofTask(
+        Demand demand = Demand.ofTask(
                 origin.getPreparations().getFailedWinners().applyPenalties(current),
                 cause,
                 context.getSiteId(),
                 startNanos + Timing.DECISION_DEADLINE);
+        return new Move(task.getSpec(), demand, request);
     }
 
     private void start(Move move) {

@@ -96,12 +96,15 @@ final class MoveTable {
     /** Returns the task's record, or for a submission, the record that it starts from. */
     TaskRecord getTask(Move move) {
         TaskRecord task = tasks.findById(move.spec.getId());
-        return task != null
-                ? task
-                : TaskRecord.newBuilder()
-                        .setSpec(move.spec)
-                        .setEpoch(tasks.getEpochFloor())
-                        .setFirstEpoch(tasks.getEpochFloor() + 1)
-                        .build();
+        if (task != null && (move.request == null || !move.request.getSubmission())) {
+            return task;
+        }
+        // An ended task may have had this id.
+        long epoch = Math.max(tasks.getEpochFloor(), task == null ? 0 : task.getEpoch());
+        return TaskRecord.newBuilder()
+                .setSpec(move.spec)
+                .setEpoch(epoch)
+                .setFirstEpoch(epoch + 1)
+                .build();
     }
 }

@@ -185,8 +185,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             TaskRecord.Builder ended = writer.answerPlaced(
                     task.toBuilder(), state == TaskState.TASK_STATE_COMPLETED ? Start.STARTED : Start.FAULT);
             preparations.dropWinner(ended, AbortCause.TASK_ENDED);
-            hosts.instructHost(writer.saveTask(
-                    releaseSource(ended).setState(state).clearCheckpoint().clearOwedMove()));
+            hosts.instructHost(writer.saveTask(releaseSource(ended)
+                    .setState(state)
+                    .clearPreviousSpec()
+                    .clearCheckpoint()
+                    .clearOwedMove()));
         }
     }
 
@@ -282,6 +285,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** Commits the decision. The task runs nowhere: it is new, pending, or suspended at its placement. */
     void place(TaskRecord.Builder task, Placement winner) {
+        task.clearPreviousSpec();
+        if (winner.hasSpec()) {
+            // The failures may have been those of the previous model or parameters.
+            task.setPreviousSpec(task.getSpec()).setSpec(winner.getSpec()).clearFailures();
+            winner = winner.toBuilder().clearSpec().build();
+        }
         if (!context.isLocal(winner.getSite())) {
             leases.openGeneration(winner.getSite());
             if (task.getSpec().getOriginLeaseRequired()) {
@@ -354,8 +363,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             changed.setCheckpoint(status.getCheckpoint());
         }
         if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
-            writer.answerPlaced(changed, Start.STARTED);
-            if (changed.hasOwedMove() && Placements.completesMove(changed.getOwedMove(), host, context.getSiteId())) {
+            writer.answerPlaced(changed.clearPreviousSpec(), Start.STARTED);
+            if (changed.hasOwedMove() && Placements.completesOwedMove(changed, context.getSiteId())) {
                 changed.clearOwedMove();
             }
         }
@@ -419,6 +428,9 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (cutOver(task.clearPlacement())) {
             return;
         }
+        if (task.hasPreviousSpec()) {
+            task.setSpec(task.getPreviousSpec()).clearPreviousSpec();
+        }
         TaskWriter.markFault(task);
         Placement source = task.getSource();
         if (task.hasSource()
@@ -429,6 +441,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
         if (task.getState() == TaskState.TASK_STATE_RUNNING) {
             task.setState(TaskState.TASK_STATE_PENDING);
+        }
+        if (task.getOwedMove().hasSpec()) {
+            // Its recovery then completes the update.
+            task.setSpec(task.getOwedMove().getSpec());
         }
         writer.saveTask(releaseSource(task));
     }

@@ -11,6 +11,8 @@ import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.Suspend;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskRecordOrBuilder;
+import io.edgebid.core.proto.TaskSpec;
 
 /** Messages and views derived from a task's placement. */
 public final class Placements {
@@ -30,8 +32,23 @@ public final class Placements {
                 && placement.getHoldId() == attempt.getHoldId();
     }
 
-    /** Returns whether a start at {@code site} completes the move. */
-    public static boolean completesMove(OwedMove move, String site, String origin) {
+    /** Returns the spec that the task has, or is owed. */
+    public static TaskSpec getDeclaredSpec(TaskRecord task) {
+        return task.getOwedMove().hasSpec() ? task.getOwedMove().getSpec() : task.getSpec();
+    }
+
+    /** Returns the spec under which the task runs at {@code winner}. */
+    static TaskSpec getSpecAt(TaskRecordOrBuilder task, Placement winner) {
+        return winner.hasSpec() ? winner.getSpec() : task.getSpec();
+    }
+
+    /** Returns whether a start at the task's placement completes the move that it is owed. */
+    public static boolean completesOwedMove(TaskRecordOrBuilder task, String origin) {
+        OwedMove move = task.getOwedMove();
+        String site = task.getPlacement().getSite();
+        if (move.hasSpec()) {
+            return move.getSpec().equals(task.getSpec());
+        }
         return move.getCause() == MoveCause.MOVE_CAUSE_RECALL
                 ? site.equals(origin)
                 : !site.equals(move.getSourceSite());

@@ -207,7 +207,7 @@ public final class PreparationDriver {
                 Prepare.newBuilder()
                         .setRevision(transfer.revision)
                         .setCheckpoint(transfer.checkpoint)
-                        .setParameters(task.getSpec().getParameters()));
+                        .setParameters(Placements.getSpecAt(task, winner).getParameters()));
     }
 
     private void sendCheckpointRequest(TaskRecord task, Transfer transfer) {

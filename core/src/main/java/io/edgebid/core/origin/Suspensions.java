@@ -65,7 +65,8 @@ final class Suspensions {
 
     /** Places the task if it runs nowhere, and otherwise has the winner prepare it or its host suspend it. */
     void handOver(Move move, Placement awarded, Readiness readiness) {
-        Placement winner = awarded.toBuilder().setCause(move.demand.cause()).build();
+        Placement.Builder placement = awarded.toBuilder().setCause(move.demand.cause());
+        Placement winner = (move.isUpdate() ? placement.setSpec(move.spec) : placement).build();
         TaskRecord task = moves.getTask(move);
         RefusalReason reason = context.getAge(move.startNanos) >= Timing.SUSPENSION_DEADLINE
                 ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
@@ -187,7 +188,8 @@ final class Suspensions {
         if (leases.isRevoked(winner.getSite())) {
             return RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
         }
-        if (isBlockedByMachine(move, task)) {
+        // An update that was decided earlier can change the spec, and the winner holds capacity for the other one.
+        if (isBlockedByMachine(move, task) || !(move.isUpdate() || move.spec.equals(task.getSpec()))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         if (!origin.acceptsCheckpoint(task, winner)) {

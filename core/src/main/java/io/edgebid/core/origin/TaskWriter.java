@@ -5,6 +5,7 @@ import io.edgebid.core.model.Replies;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
@@ -41,7 +42,7 @@ final class TaskWriter {
         TaskRecord task = builder.build();
         TaskRecord previous =
                 context.getLedger().getTasks().findById(task.getSpec().getId());
-        if (previous != null) {
+        if (previous != null && previous.getFirstEpoch() == task.getFirstEpoch()) {
             events.recordUpdate(previous, task);
         }
         context.write(LedgerRecord.newBuilder().setPutTask(task));
@@ -67,12 +68,17 @@ final class TaskWriter {
                 .setPreparing(start == Start.PREPARING)
                 .setRoundCount(request.getRoundCount());
         requests.answer(request, ClientReply.newBuilder().setAnswer(answer).build());
-        return start == Start.STARTED
-                ? task.clearOwedMove()
-                : task.setOwedMove(OwedMove.newBuilder()
-                        .setCause(winner.getCause())
-                        .setSourceSite(request.getSourceSite())
-                        .setPreparing(start == Start.PREPARING));
+        if (start == Start.STARTED) {
+            return task.clearOwedMove();
+        }
+        OwedMove.Builder owed = OwedMove.newBuilder()
+                .setCause(winner.getCause())
+                .setSourceSite(request.getSourceSite())
+                .setPreparing(start == Start.PREPARING);
+        if (winner.getCause() == MoveCause.MOVE_CAUSE_UPDATE) {
+            owed.setSpec(Placements.getSpecAt(task, winner));
+        }
+        return task.setOwedMove(owed);
     }
 
     /** Refuses a request whose move was decided but has not been acknowledged. */

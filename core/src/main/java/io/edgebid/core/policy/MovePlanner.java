@@ -141,8 +141,7 @@ public final class MovePlanner {
         }
         for (String taskId : tasks.getCounts().listDelayedTaskIds()) {
             TaskRecord task = requireNonNull(tasks.findById(taskId));
-            if (!Placements.completesMove(
-                    task.getOwedMove(), task.getPlacement().getSite(), context.getSiteId())) {
+            if (!Placements.completesOwedMove(task, context.getSiteId())) {
                 addMove.accept(task, task.getOwedMove().getCause());
             }
         }

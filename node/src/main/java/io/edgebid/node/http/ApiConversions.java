@@ -3,6 +3,8 @@ package io.edgebid.node.http;
 import static io.edgebid.core.proto.TaskKind.TASK_KIND_CAMERA;
 import static io.edgebid.core.proto.TaskKind.TASK_KIND_CHAT;
 
+import io.edgebid.api.DiffAnswer;
+import io.edgebid.core.proto.TaskDiffs;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.PlacementAnswer;
@@ -80,6 +82,20 @@ public final class ApiConversions {
             submit.setMachine(task.machine());
         }
         return submit.build();
+    }
+
+    static DiffAnswer toDiffAnswer(TaskDiffs diffs) {
+        return new DiffAnswer(diffs.getTasksList().stream()
+                .map(diff -> new DiffAnswer.Diff(diff.getTaskId(), diff.getExists(), diff.getFieldsList().stream().map(ApiConversions::toApiField).toList()))
+                .toList());
+    }
+
+    private static String toApiField(String specField) {
+        return switch (specField) {
+            case "duration_ms" -> "duration_s";
+            case "origin_lease_required" -> "on_origin_unreachable";
+            default -> specField;
+        };
     }
 
     public static PlacementAnswer toPlacementAnswer(Answer answer) {

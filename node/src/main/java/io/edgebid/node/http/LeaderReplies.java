@@ -33,6 +33,7 @@ final class LeaderReplies {
             case SHED -> ApiConversions.toShedAnswer(reply.getShed());
             case TASK -> ApiConversions.toTaskStatus(reply.getTask());
             case SITE -> SiteConversions.toSiteStatus(reply.getSite());
+            case DIFFS -> ApiConversions.toDiffAnswer(reply.getDiffs());
             case GUESTS -> SiteConversions.toGuestListing(reply.getGuests());
             case HOLDS -> SiteConversions.toHoldListing(reply.getHolds());
             case MACHINES -> SiteConversions.toMachineListing(reply.getMachines());

@@ -1,5 +1,6 @@
 package io.edgebid.node.http;
 
+import io.edgebid.api.ApiLimits;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.config.TokenFile.Role;
@@ -18,7 +19,7 @@ import java.util.function.Function;
  * parameter, such as {@code {id}}.
  */
 public final class Router {
-    static final int MAX_BODY_BYTES = 64 << 10;
+    static final int MAX_BODY_BYTES = ApiLimits.MAX_BODY_BYTES;
 
     private static final int ID_SEGMENT_INDEX = 3;
     private static final String ID_SEGMENT = "{}";

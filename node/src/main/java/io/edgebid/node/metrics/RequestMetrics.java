@@ -86,7 +86,7 @@ final class RequestMetrics implements ApiObserver {
     }
 
     private static boolean isPlacement(ClientRequest request) {
-        return request.hasSubmit()
+        return request.hasSubmit() || request.hasPutTask()
                 || request.hasOffloadTaskId()
                 || request.hasShedTaskCount()
                 || request.hasRecallTaskId();

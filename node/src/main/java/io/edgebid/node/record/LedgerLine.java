@@ -42,6 +42,7 @@ public record LedgerLine(
         LATENCY,
         RECOVERY,
         FAILURE,
+        UPDATE,
         UNSPECIFIED;
 
         static Cause of(MoveCause cause) {

@@ -1,0 +1,14 @@
+package io.edgebid.api;
+
+import java.util.List;
+
+/** What a {@code PUT} would do with each task, in the order of the request. */
+public record DiffAnswer(List<Diff> tasks) {
+    /**
+     * How one task differs.
+     *
+     * @param exists a task with this id has not ended; otherwise it would be created
+     * @param fields those of an existing task that would change
+     */
+    public record Diff(String id, boolean exists, List<String> fields) {}
+}
