@@ -70,7 +70,7 @@ public final class ColdBurst {
         TaskKind kind = TaskKind.valueOf(fields[4].toUpperCase(Locale.ROOT));
         return new TaskSubmission(
                 fields[2], kind, fields[5], (int) numbers[0], (int) numbers[1], (int) numbers[2], numbers[3], numbers[4],
-                null, null, null, null, null, null, null);
+                null, null, null, null, null, null);
     }
 
     private static void printSummary(List<Result> results, long setupNanos) {

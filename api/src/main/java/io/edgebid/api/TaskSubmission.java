@@ -1,13 +1,12 @@
 package io.edgebid.api;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/tasks} and {@code PUT /v1/tasks/{id}}. The constructor throws {@link IllegalArgumentException} for an invalid field.
  *
- * @param durationS running time, carried across moves; {@link ApiLimits#MAX_DURATION_S} for a task that runs until it is cancelled
+ * @param durationS running time, carried across moves; null for a task that runs until it is cancelled
  * @param priority higher first
  * @param forwardingMbps uplink that the origin commits while the task runs elsewhere
  * @param machine run on this machine of {@code host}, or else of the origin, or refuse
@@ -25,8 +24,7 @@ public record TaskSubmission(
         int uplinkMbps,
         double latencyLimitMs,
 
-        @JsonProperty(defaultValue = "" + ApiLimits.MAX_DURATION_S)
-        double durationS,
+        @Nullable Double durationS,
 
         @Nullable Integer priority,
         @Nullable Integer forwardingMbps,
@@ -48,7 +46,9 @@ public record TaskSubmission(
         ApiLimits.checkRange("memory_mib", memoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
         ApiLimits.checkRange("uplink_mbps", uplinkMbps, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
         ApiLimits.checkPositive("latency_limit_ms", latencyLimitMs, ApiLimits.MAX_LATENCY_LIMIT_MS);
-        ApiLimits.checkPositive("duration_s", durationS, ApiLimits.MAX_DURATION_S);
+        if (durationS != null) {
+            ApiLimits.checkPositive("duration_s", durationS, ApiLimits.MAX_DURATION_S);
+        }
         if (priority != null) {
             ApiLimits.checkRange("priority", priority, 0, ApiLimits.MAX_PRIORITY);
         }
@@ -69,5 +69,39 @@ public record TaskSubmission(
         if (host != null) {
             ApiLimits.checkName("host", host);
         }
+    }
+
+    /** Creates a task with a duration and its origin's default for {@code onOriginUnreachable}. */
+    public TaskSubmission(
+            String id,
+            TaskKind kind,
+            String model,
+            int acceleratorSlots,
+            int memoryMib,
+            int uplinkMbps,
+            double latencyLimitMs,
+            double durationS,
+            @Nullable Integer priority,
+            @Nullable Integer forwardingMbps,
+            @Nullable Integer machine,
+            @Nullable List<String> allowedDistricts,
+            @Nullable String host,
+            @Nullable String parameters) {
+        this(
+                id,
+                kind,
+                model,
+                acceleratorSlots,
+                memoryMib,
+                uplinkMbps,
+                latencyLimitMs,
+                durationS,
+                priority,
+                forwardingMbps,
+                machine,
+                allowedDistricts,
+                host,
+                parameters,
+                null);
     }
 }

@@ -11,6 +11,7 @@ import io.edgebid.cli.operations.CityCommand;
 import io.edgebid.cli.operations.DashboardCommand;
 import io.edgebid.cli.operations.NodeCommand;
 import io.edgebid.cli.output.ErrorReporter;
+import io.edgebid.cli.site.ApplyCommand;
 import io.edgebid.cli.site.CancelCommand;
 import io.edgebid.cli.site.DrainCommand;
 import io.edgebid.cli.site.EventsCommand;
@@ -54,6 +55,7 @@ public final class Main {
             CheckCommand.class,
             ScenarioCommand.class,
             SubmitCommand.class,
+            ApplyCommand.class,
             OffloadCommand.class,
             RecallCommand.class,
             ShedCommand.class,

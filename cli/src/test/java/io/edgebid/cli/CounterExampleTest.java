@@ -162,8 +162,7 @@ class CounterExampleTest {
                         null,
                         null,
                         null,
-                        consumer.getUrl(),
-                        null))
+                        consumer.getUrl()))
                 .join();
     }
 

@@ -76,21 +76,7 @@ class SecuredCityTest {
         client = new SiteClient(transport, operator);
         for (int index = 0; index < TASK_COUNT; index++) {
             TaskSubmission task = new TaskSubmission(
-                    "t" + index,
-                    TaskKind.CAMERA,
-                    "m",
-                    1,
-                    512,
-                    1,
-                    5_000,
-                    3_600,
-                    null,
-                    null,
-                    null,
-                    null,
-                    null,
-                    null,
-                    null);
+                    "t" + index, TaskKind.CAMERA, "m", 1, 512, 1, 5_000, 3_600, null, null, null, null, null, null);
             assertThat(client.submitTask(task).join().site()).isEqualTo("a");
         }
     }

@@ -143,7 +143,6 @@ class SlowStopTest {
                     index % MACHINE_COUNT,
                     null,
                     null,
-                    null,
                     null);
             assertThat(origin.submitTask(task).join().site()).isEqualTo("a");
         }

@@ -37,7 +37,7 @@ final class ClientWarmUp {
     private static final int PAIRS_PER_BATCH = 8;
 
     private static final TaskSubmission TASK =
-            new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1.5, 1, 1, 1, 1, null, null, null, null);
+            new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1.5, 1, 1, 1, 1, null, null, null);
     private static final Set<Boolean> WARMED_TLS_MODES = new HashSet<>();
 
     private ClientWarmUp() {}

@@ -48,8 +48,11 @@ public final class SubmitCommand extends IdempotentCommand {
             description = "Longest round trip between this site and the host.")
     private double latencyLimitMs;
 
-    @Option(names = "--duration-s", paramLabel = "SECONDS", description = "Running time. Default: until it is cancelled.")
-    private double durationS = ApiLimits.MAX_DURATION_S;
+    @Option(
+            names = "--duration-s",
+            paramLabel = "SECONDS",
+            description = "Running time. Default: until it is cancelled.")
+    private @Nullable Double durationS;
 
     @Option(
             names = "--priority",

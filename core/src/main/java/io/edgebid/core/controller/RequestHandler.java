@@ -160,7 +160,10 @@ final class RequestHandler {
         } else if (task == null || TaskTable.hasEnded(task)) {
             components.moves.submit(applySiteSettings(submission), open, firstSentNanos);
         } else {
-            components.moves.update(task, resolveUpdate(task, submission.getSpec()), open, firstSentNanos);
+            components
+                    .moves
+                    .getMoveRequests()
+                    .updateTask(task, resolveUpdate(task, submission.getSpec()), open, firstSentNanos);
         }
     }
 
@@ -232,7 +235,7 @@ final class RequestHandler {
                 && context.isLocal(task.getPlacement().getSite())) {
             components.shedding.recordMove();
         }
-        components.moves.moveOnRequest(task, cause, request, firstSentNanos, cutoverNanos);
+        components.moves.getMoveRequests().moveTask(task, cause, request, firstSentNanos, cutoverNanos);
     }
 
     private ClientReply handleDrain(DrainRequest drain) {

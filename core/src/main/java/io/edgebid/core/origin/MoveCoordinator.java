@@ -1,16 +1,12 @@
 package io.edgebid.core.origin;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
-import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
@@ -19,10 +15,7 @@ import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.negotiation.Refusals;
 import io.edgebid.core.origin.MoveState.AwaitingCapacity;
 import io.edgebid.core.origin.MoveState.Negotiating;
-import io.edgebid.core.origin.MoveState.Preparing;
-import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.Announcement;
-import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -34,8 +27,6 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskSpec;
-import io.edgebid.core.proto.TaskState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +45,7 @@ public final class MoveCoordinator {
     private final TaskTable tasks;
     private final MoveTable moves;
     private final Suspensions suspensions;
+    private final MoveRequests moveRequests;
     private final List<Move> unplacedMoves = new ArrayList<>();
 
     public MoveCoordinator(
@@ -72,6 +64,7 @@ public final class MoveCoordinator {
         this.requests = requests;
         this.moves = new MoveTable(context, capacity, origin, requests, events);
         this.suspensions = new Suspensions(context, moves, origin, requests, workers, leases);
+        this.moveRequests = new MoveRequests(this, moves, suspensions, origin, requests);
         this.tasks = context.getLedger().getTasks();
         tasks.viewAll().forEach(task -> manager.recordTask(task.getSpec()));
     }
@@ -96,118 +89,8 @@ public final class MoveCoordinator {
         }
     }
 
-    /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
-    public void moveOnRequest(
-            TaskRecord stored, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
-        // Its answer would replace the update that is owed.
-        boolean updating = stored.getOwedMove().hasSpec();
-        TaskRecord task = updating
-                ? stored
-                : endUnrequestedMove(stored, stored.getOwedMove().getCause() != cause);
-        Move move = createMove(task, cause, request, firstSentNanos);
-        move.cutoverNanos = cutoverNanos;
-        RefusalReason reason = findRefusalReason(move, task);
-        if (reason != null || updating) {
-            moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
-        } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
-            start(move);
-        } else if (isRunning(task)) {
-            origin.answerInPlace(task, request);
-        } else {
-            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
-        }
-    }
-
-    /** Changes a task that has not ended to {@code spec}, by a move that may stay at its site. */
-    public void update(TaskRecord stored, TaskSpec spec, OpenRequest request, long firstSentNanos) {
-        MoveCause owedCause = stored.getOwedMove().getCause();
-        boolean repeated = spec.equals(Placements.getDeclaredSpec(stored));
-        // Its answer would replace the offload or recall that is owed.
-        boolean blocked = owedCause == MoveCause.MOVE_CAUSE_OFFLOAD || owedCause == MoveCause.MOVE_CAUSE_RECALL;
-        TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, /* abortsPreparation= */ true);
-        Move move = createMove(
-                task.toBuilder().setSpec(spec).clearFailures().build(),
-                MoveCause.MOVE_CAUSE_UPDATE,
-                request,
-                firstSentNanos);
-        move.cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_UPDATE);
-        RefusalReason reason = blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task);
-        if (repeated) {
-            answerUnchanged(task, request);
-        } else if (reason != null) {
-            moves.refuse(move, reason, List.of());
-        } else if (spec.equals(task.getSpec()) && isRunning(task)) {
-            origin.answerInPlace(task, request);
-        } else {
-            start(move);
-        }
-    }
-
-    private void answerUnchanged(TaskRecord task, OpenRequest request) {
-        Move other = moves.findMove(task.getSpec().getId());
-        boolean updating = task.getOwedMove().hasSpec();
-        // An update whose request is still open may yet change the spec, or change it back.
-        if ((other != null && other.isUpdate() && other.request != null)
-                || (task.hasPreviousSpec() && task.hasRequest())
-                || (task.getPreparation().getWinner().hasSpec()
-                        && task.getPreparation().hasRequest())
-                || !(updating ? task.hasPlacement() : isRunning(task))) {
-            requests.answer(
-                    request,
-                    Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));
-            return;
-        }
-        Placement placement = task.getPreparation().getWinner().hasSpec()
-                ? task.getPreparation().getWinner()
-                : task.getPlacement();
-        requests.answer(
-                request,
-                ClientReply.newBuilder()
-                        .setAnswer(Placements.describeWinner(task.getSpec().getId(), placement, !updating)
-                                .setPreparing(updating && TaskCounts.isPreparing(task)))
-                        .build());
-    }
-
-    /** Between two executions or on a silent machine, a task's fencing token may be stale. */
-    private boolean isRunning(TaskRecord task) {
-        return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING && !suspensions.isOnSilentMachine(task);
-    }
-
-    /** A move that no client waits for gives way to a request. So does its preparation, which can take minutes. */
-    private TaskRecord endUnrequestedMove(TaskRecord stored, boolean abortsPreparation) {
-        TaskRecord task = abortsPreparation
-                        && MoveState.of(stored) instanceof Preparing
-                        && !stored.getPreparation().hasRequest()
-                        && !isHostUnreachable(stored)
-                ? origin.getPreparations().abortPreparation(stored, AbortCause.REPLACED)
-                : stored;
-        Move unrequested = moves.findMove(task.getSpec().getId());
-        if (unrequested != null
-                && unrequested.request == null
-                && !(unrequested.getState() instanceof Suspending)
-                && (Demand.isBackground(unrequested.demand.cause()) || (task.hasOwedMove() && task.hasPlacement()))) {
-            moves.refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
-        }
-        return task;
-    }
-
-    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task) {
-        if (TaskTable.hasEnded(task)) {
-            return RefusalReason.REFUSAL_REASON_TASK_ENDED;
-        }
-        if (isHostUnreachable(task)) {
-            return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
-        }
-        if (Checkpoints.isTooLarge(task.getCheckpointError())
-                && task.hasPlacement()
-                && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
-            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
-        }
-        // An update may be what lets a pending task fit.
-        boolean idle = move.isUpdate() && !task.hasPlacement()
-                ? !isMoving(task.getSpec().getId())
-                : isIdle(task);
-        return idle && !suspensions.isBlockedByMachine(move, task) ? null : RefusalReason.REFUSAL_REASON_TASK_BUSY;
+    public MoveRequests getMoveRequests() {
+        return moveRequests;
     }
 
     /** Decides or refuses the request's move, unless that has been decided. */
@@ -241,7 +124,7 @@ public final class MoveCoordinator {
     }
 
     /** Returns whether neither another move nor an unreachable host is in the way of a move. */
-    private boolean isIdle(TaskRecord task) {
+    boolean isIdle(TaskRecord task) {
         return origin.isSettled(task) && !isMoving(task.getSpec().getId()) && !isHostUnreachable(task);
     }
 
@@ -323,7 +206,7 @@ public final class MoveCoordinator {
         }
     }
 
-    private Move createMove(TaskRecord task, MoveCause cause, @Nullable OpenRequest request, long startNanos) {
+    Move createMove(TaskRecord task, MoveCause cause, @Nullable OpenRequest request, long startNanos) {
         // A task at its origin has its periodic checkpoints in its reservation alone.
         Reservation local = context.isLocal(task.getPlacement().getSite())
                 ? context.getLedger()
@@ -343,7 +226,7 @@ public final class MoveCoordinator {
         return new Move(task.getSpec(), demand, request);
     }
 
-    private void start(Move move) {
+    void start(Move move) {
         if (!moves.tryAdd(move)) {
             moves.refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
             return;
@@ -416,7 +299,7 @@ public final class MoveCoordinator {
         }
     }
 
-    private static boolean isHostUnreachable(TaskRecord task) {
+    static boolean isHostUnreachable(TaskRecord task) {
         return task.getPlacement().getUnreachableSinceUnixMillis() != 0;
     }
 }

@@ -80,6 +80,8 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
         return switch (move.cause()) {
             case RECALL ->
                 isHome && task.requests().stream().filter(isEarlier).anyMatch(line -> line.event() instanceof Recall);
+            // A workload has no such request.
+            case UPDATE -> false;
             case RETURN -> isHome && origin.policy().findLowWatermark() != null;
             case WATERMARK ->
                 hosts.stream()

@@ -83,7 +83,6 @@ public final class DemoActions {
                     null,
                     null,
                     null,
-                    null,
                     null);
             CompletableFuture.delayedExecutor(BURST_MS * index / taskCount, TimeUnit.MILLISECONDS)
                     .execute(() -> {

@@ -3,8 +3,8 @@ package io.edgebid.node.http;
 import static io.edgebid.core.proto.TaskKind.TASK_KIND_CAMERA;
 import static io.edgebid.core.proto.TaskKind.TASK_KIND_CHAT;
 
+import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DiffAnswer;
-import io.edgebid.core.proto.TaskDiffs;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.PlacementAnswer;
@@ -28,6 +28,7 @@ import io.edgebid.core.proto.RequestError;
 import io.edgebid.core.proto.ShedResult;
 import io.edgebid.core.proto.Shortage;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskDiffs;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskView;
 import java.time.Instant;
@@ -63,7 +64,11 @@ public final class ApiConversions {
                         .setMemoryMib(task.memoryMib())
                         .setUplinkMbps(task.uplinkMbps())
                         .setLatencyLimitMs(task.latencyLimitMs())
-                        .setDurationMs(Math.max(1, Math.round(task.durationS() * 1000)))
+                        .setDurationMs(Math.max(
+                                1,
+                                Math.round(
+                                        Objects.requireNonNullElse(task.durationS(), (double) ApiLimits.MAX_DURATION_S)
+                                                * 1000)))
                         .setPriority(Objects.requireNonNullElse(task.priority(), TaskSubmission.DEFAULT_PRIORITY))
                         .setForwardingMbps(Objects.requireNonNullElse(task.forwardingMbps(), 0)));
         if (task.allowedDistricts() != null) {
@@ -86,7 +91,12 @@ public final class ApiConversions {
 
     static DiffAnswer toDiffAnswer(TaskDiffs diffs) {
         return new DiffAnswer(diffs.getTasksList().stream()
-                .map(diff -> new DiffAnswer.Diff(diff.getTaskId(), diff.getExists(), diff.getFieldsList().stream().map(ApiConversions::toApiField).toList()))
+                .map(diff -> new DiffAnswer.Diff(
+                        diff.getTaskId(),
+                        diff.getExists(),
+                        diff.getFieldsList().stream()
+                                .map(ApiConversions::toApiField)
+                                .toList()))
                 .toList());
     }
 

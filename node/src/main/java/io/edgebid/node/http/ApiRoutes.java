@@ -6,8 +6,8 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.edgebid.api.DiffRequest;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DiffRequest;
 import io.edgebid.api.MoveRequest;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.ProblemType;
@@ -55,8 +55,13 @@ final class ApiRoutes {
         router.addLeaderRoute(POST, "/v1/tasks", ApiRoutes::setSubmission);
         router.addLeaderRoute(PUT, "/v1/tasks/{id}", ApiRoutes::setPut);
         // It changes nothing, but needs an operator's token: it would confirm a guess of a task's parameters.
-        router.addLeaderRoute(POST, "/v1/diff", (request, call) -> call.getDiffTasksBuilder().addAllTasks(request.parseBody(DiffRequest.class).tasks().stream()
-                .map(task -> ApiConversions.toSubmitTask(task).getSpec()).toList()));
+        router.addLeaderRoute(
+                POST,
+                "/v1/diff",
+                (request, call) -> call.getDiffTasksBuilder()
+                        .addAllTasks(request.parseBody(DiffRequest.class).tasks().stream()
+                                .map(task -> ApiConversions.toSubmitTask(task).getSpec())
+                                .toList()));
         router.addRoute(POST, "/v1/dry-run", new Route(Role.READ_ONLY, Router.MAX_BODY_BYTES, this::predictAnswer));
         TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) -> {
             router.addLeaderRoute(GET, path, (request, call) -> call.setGetTaskId(idParser.apply(request)));
@@ -149,7 +154,8 @@ final class ApiRoutes {
         call.setPutTask(ApiRequest.validateInput(() -> {
             TaskSubmission task = Json.parse(Json.toBytes(body), TaskSubmission.class, "request body");
             if (!task.id().equals(id)) {
-                throw new IllegalArgumentException("id must be that of the path or absent, got " + Json.toText(task.id()));
+                throw new IllegalArgumentException(
+                        "id must be that of the path or absent, got " + Json.toText(task.id()));
             }
             return ApiConversions.toSubmitTask(task);
         }));

@@ -52,7 +52,7 @@ final class ApiWarmUp implements NodeService {
             http2Server.requireTls(tls.serverHandlerFactory());
         }
         TaskSubmission task =
-                new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1, 1, 1, 1, 1, null, null, null, null);
+                new TaskSubmission("task", TaskKind.CAMERA, "model", 1, 1, 1, 1, 1, 1, 1, 1, null, null, null);
         String submission = Json.toText(task);
         sendRequest(channel, "POST /v1/shed", "{\"task_count\":2}", 200);
         sendRequest(channel, "DELETE /v1/tasks/task", "", 200);

@@ -86,7 +86,8 @@ final class RequestMetrics implements ApiObserver {
     }
 
     private static boolean isPlacement(ClientRequest request) {
-        return request.hasSubmit() || request.hasPutTask()
+        return request.hasSubmit()
+                || request.hasPutTask()
                 || request.hasOffloadTaskId()
                 || request.hasShedTaskCount()
                 || request.hasRecallTaskId();

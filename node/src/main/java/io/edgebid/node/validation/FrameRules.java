@@ -133,7 +133,7 @@ final class FrameRules {
             entry(".witnesses", 16),
             entry(".voters", 16),
             entry(".quotas", 64),
-entry("TaskDiff.fields", 64),
+            entry("TaskDiff.fields", 64),
             entry(".kinds", 256),
             entry(".rtt_samples_micros", 256),
             entry(".models", 1024),

@@ -1,0 +1,173 @@
+package io.edgebid.cli.site;
+
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.cli.site.FleetChange.Action;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteAccess;
+import io.edgebid.client.SiteClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Makes a city's tasks match a file. */
+@Command(
+        name = "apply",
+        description = {
+            "Creates and changes tasks to match a YAML or JSON file, and shows the difference.",
+            "With --site or --url, applies only that site's tasks."
+        },
+        footer = {
+            "%nExamples:",
+            "  edgebid apply cameras.yaml --dir runs/city --dry-run",
+            "  edgebid apply cameras.yaml --dir runs/city --prune"
+        })
+public final class ApplyCommand extends ClientCommand {
+    /** One event loop of this process answers this many within a fraction of a request's 2 s. */
+    private static final int MAX_OPEN_REQUEST_COUNT = 128;
+
+    /**
+     * What a run found and did.
+     *
+     * @param unavailable why each site whose tasks could not be compared was left as it is
+     */
+    record Result(List<FleetChange> changes, long unchangedCount, boolean dryRun, Map<String, String> unavailable) {}
+
+    @Parameters(paramLabel = "FILE", description = "The tasks that should exist.")
+    private Path file = Path.of("");
+
+    @Option(names = "--dry-run", description = "Only show the difference.")
+    private boolean dryRun;
+
+    @Option(
+            names = "--prune",
+            description = "Also cancel the tasks that the file lacks, if it has tasks of their kind and origin.")
+    private boolean prunes;
+
+    @Override
+    protected int runCommand(ClientTransport transport) throws IOException {
+        Map<String, SiteReconciler> sites = createReconcilers(transport);
+        Map<String, String> unavailable = new ConcurrentSkipListMap<>();
+        List<FleetChange> changes =
+                mapConcurrently(List.copyOf(sites.values()), site -> planChanges(site, unavailable)).stream()
+                        .flatMap(List::stream)
+                        .toList();
+        long unchangedCount = sites.values().stream()
+                        .filter(site -> !unavailable.containsKey(site.site()))
+                        .mapToLong(site -> site.declared().size())
+                        .sum()
+                - changes.stream()
+                        .filter(change -> change.action() != Action.CANCEL)
+                        .count();
+        Result result = new Result(dryRun ? changes : makeChanges(changes, sites), unchangedCount, dryRun, unavailable);
+        printResult(result, ApplyCommand::formatResult);
+        unavailable.forEach((site, failure) -> printDiagnostic(site + ": " + failure));
+        if (!unavailable.isEmpty()) {
+            return ExitCodes.FAILURE;
+        }
+        List<String> failures = result.changes().stream()
+                .map(FleetChange::failure)
+                .filter(Objects::nonNull)
+                .toList();
+        if (failures.isEmpty()) {
+            return ExitCodes.SUCCESS;
+        }
+        return failures.stream().allMatch(failure -> failure.startsWith("refused"))
+                ? ExitCodes.REFUSED
+                : ExitCodes.FAILURE;
+    }
+
+    private Map<String, SiteReconciler> createReconcilers(ClientTransport transport) throws IOException {
+        Map<String, SiteClient> clients = new TreeMap<>();
+        String onlySite = null;
+        Map<String, SiteAccess> accessBySite = new TreeMap<>();
+        if (siteOptions.findCity() == null) {
+            SiteClient client = connectToSite(transport);
+            onlySite = client.getSite().join().id();
+            clients.put(onlySite, client);
+        } else {
+            siteOptions.listSites().forEach(access -> accessBySite.put(access.site(), access));
+        }
+        Map<String, Map<String, TaskSubmission>> tasksBySite =
+                FleetFile.readTasks(file, onlySite == null ? accessBySite.keySet() : null, onlySite);
+        Semaphore permits = new Semaphore(MAX_OPEN_REQUEST_COUNT, /* fair= */ true);
+        Map<String, SiteReconciler> sites = new TreeMap<>();
+        tasksBySite.forEach((site, tasks) -> {
+            SiteAccess access = accessBySite.get(site);
+            SiteClient client = access == null ? clients.get(site) : new SiteClient(transport, access);
+            if (client != null) {
+                sites.put(site, new SiteReconciler(site, client, tasks, permits));
+            }
+        });
+        return sites;
+    }
+
+    private List<FleetChange> planChanges(SiteReconciler site, Map<String, String> unavailable) {
+        // A file of cameras must not cancel the chats that an application has submitted.
+        Set<TaskKind> prunedKinds = EnumSet.noneOf(TaskKind.class);
+        if (prunes) {
+            site.declared().values().forEach(task -> prunedKinds.add(task.kind()));
+        }
+        try {
+            return site.planChanges(prunedKinds);
+        } catch (CompletionException e) {
+            unavailable.put(
+                    site.site(),
+                    String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
+            return List.of();
+        }
+    }
+
+    /** Cancels first, which frees capacity, and creates before it updates, since an update needs room only briefly. */
+    private static List<FleetChange> makeChanges(List<FleetChange> changes, Map<String, SiteReconciler> sites) {
+        List<FleetChange> results = new ArrayList<>();
+        for (Action action : List.of(Action.CANCEL, Action.CREATE, Action.UPDATE)) {
+            results.addAll(mapConcurrently(
+                    changes.stream().filter(change -> change.action() == action).toList(),
+                    change -> Objects.requireNonNull(sites.get(change.site())).makeChange(change)));
+        }
+        return results;
+    }
+
+    private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {
+        List<CompletableFuture<R>> results = inputs.stream()
+                .map(input -> CompletableFuture.supplyAsync(() -> function.apply(input), Thread::startVirtualThread))
+                .toList();
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    private static String formatResult(Result result) {
+        Map<Action, Long> counts = result.changes().stream()
+                .filter(change -> change.failure() == null)
+                .collect(Collectors.groupingBy(FleetChange::action, Collectors.counting()));
+        String summary = (result.dryRun() ? "Would be: " : "")
+                + "%d created, %d updated, %d cancelled, %d unchanged, %d failed"
+                        .formatted(
+                                counts.getOrDefault(Action.CREATE, 0L),
+                                counts.getOrDefault(Action.UPDATE, 0L),
+                                counts.getOrDefault(Action.CANCEL, 0L),
+                                result.unchangedCount(),
+                                result.changes().stream()
+                                        .filter(change -> change.failure() != null)
+                                        .count());
+        return Stream.concat(result.changes().stream().map(FleetChange::formatLine), Stream.of(summary))
+                .collect(Collectors.joining("\n"));
+    }
+}

@@ -1,0 +1,91 @@
+package io.edgebid.cli.site;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.OnOriginUnreachable;
+import io.edgebid.api.TaskIds;
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.api.json.Json;
+import io.edgebid.api.json.VersionedFiles;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The file of {@code edgebid apply}: the tasks that should exist, each with the keys of {@code defaults} that it lacks. */
+record FleetFile(int version, @Nullable Entry defaults, List<Entry> tasks) {
+    private static final int VERSION = 1;
+    private static final int MAX_TASK_COUNT = 200_000;
+
+    /** A task's origin and the fields of {@link TaskSubmission}, apart from those that pin it. */
+    record Entry(
+            @Nullable String id,
+            @Nullable String site,
+            @Nullable TaskKind kind,
+            @Nullable String model,
+            @Nullable Integer acceleratorSlots,
+            @Nullable Integer memoryMib,
+            @Nullable Integer uplinkMbps,
+            @Nullable Double latencyLimitMs,
+            @Nullable Double durationS,
+            @Nullable Integer priority,
+            @Nullable Integer forwardingMbps,
+            @Nullable List<String> allowedDistricts,
+            @Nullable String parameters,
+            @Nullable OnOriginUnreachable onOriginUnreachable) {}
+
+    FleetFile {
+        ApiLimits.checkRange("tasks: the number of tasks", tasks.size(), 0, MAX_TASK_COUNT);
+        if (defaults != null && defaults.id() != null) {
+            throw new IllegalArgumentException("defaults.id: must be absent, since each task has its own");
+        }
+    }
+
+    /**
+     * Returns the tasks by origin and id, in the file's order.
+     *
+     * @param siteIds the origins that a task may name; null for any
+     * @param defaultSite the origin of a task that names none
+     */
+    static Map<String, Map<String, TaskSubmission>> readTasks(
+            Path path, @Nullable Set<String> siteIds, @Nullable String defaultSite) {
+        FleetFile file = VersionedFiles.read(path, FleetFile.class, VERSION);
+        Map<String, Map<String, TaskSubmission>> tasksBySite = new TreeMap<>();
+        VersionedFiles.validateContent(path, () -> {
+            for (int index = 0; index < file.tasks.size(); index++) {
+                try {
+                    file.addTask(file.tasks.get(index), siteIds, defaultSite, tasksBySite);
+                } catch (IllegalArgumentException e) {
+                    throw new IllegalArgumentException("tasks[" + index + "]: " + e.getMessage(), e);
+                }
+            }
+        });
+        return tasksBySite;
+    }
+
+    private void addTask(
+            Entry entry,
+            @Nullable Set<String> siteIds,
+            @Nullable String defaultSite,
+            Map<String, Map<String, TaskSubmission>> tasksBySite) {
+        ObjectNode keys = Json.mergeObjects(requireNonNullElse(defaults, Map.of()), entry);
+        String site = keys.path("site").asText(defaultSite);
+        if (site == null) {
+            throw new IllegalArgumentException("site is required");
+        }
+        if (siteIds != null && !siteIds.contains(site)) {
+            throw new IllegalArgumentException("site must be a site of the city, got " + Json.toText(site));
+        }
+        TaskSubmission task = Json.extractObject(keys, TaskSubmission.class);
+        String id = TaskIds.checkNewId("id", task.id());
+        if (tasksBySite.computeIfAbsent(site, _ -> new LinkedHashMap<>()).put(id, task) != null) {
+            throw new IllegalArgumentException("id " + Json.toText(id) + " is used twice at site " + site);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.edgebid.cli.site;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.edgebid.api.ApiException;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DiffAnswer;
+import io.edgebid.api.DiffRequest;
+import io.edgebid.api.Outcome;
+import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskState;
+import io.edgebid.api.TaskStatus;
+import io.edgebid.api.TaskSubmission;
+import io.edgebid.api.json.Json;
+import io.edgebid.cli.site.FleetChange.Action;
+import io.edgebid.client.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and makes the changes that one origin's declared tasks call for. Its methods block.
+ *
+ * @param permits shared by all sites, so that no request spends its 2 s waiting in this process
+ */
+record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, Semaphore permits) {
+    /** The delays add up to 15.5 s, which outlasts a failover and the preparation of an offload. */
+    private static final int MAX_ATTEMPT_COUNT = 6;
+
+    private static final Duration FIRST_DELAY = Duration.ofMillis(500);
+
+    private static final Set<String> TRANSIENT_REASONS =
+            Set.of("task_busy", "overloaded", "deadline_exceeded", "site_unreachable");
+
+    /** Lists the cancellations of undeclared tasks of {@code prunedKinds}, and then the other changes. */
+    List<FleetChange> planChanges(Set<TaskKind> prunedKinds) {
+        // Connects first, so that the handshake does not use up a request's 2 s.
+        var _ = callSite(client::getHealth, _ -> true);
+        List<DiffAnswer.Diff> diffs = new ArrayList<>();
+        for (List<TaskSubmission> batch : splitIntoBatches()) {
+            diffs.addAll(callSite(() -> client.diffTasks(batch), _ -> true).tasks());
+        }
+        Map<String, TaskStatus> current = new LinkedHashMap<>();
+        if (!prunedKinds.isEmpty()
+                || diffs.stream().anyMatch(diff -> !diff.fields().isEmpty())) {
+            callSite(client::listTasks, _ -> true).forEach(task -> current.put(task.id(), task));
+        }
+        List<FleetChange> changes = new ArrayList<>();
+        for (TaskStatus task : current.values()) {
+            if ((task.state() == TaskState.RUNNING || task.state() == TaskState.PENDING)
+                    && prunedKinds.contains(task.kind())
+                    && !declared.containsKey(task.id())) {
+                changes.add(new FleetChange(site, task.id(), Action.CANCEL, List.of(), null));
+            }
+        }
+        for (DiffAnswer.Diff diff : diffs) {
+            if (!diff.exists() || !diff.fields().isEmpty()) {
+                changes.add(new FleetChange(
+                        site,
+                        diff.id(),
+                        diff.exists() ? Action.UPDATE : Action.CREATE,
+                        describeFields(diff, current.get(diff.id())),
+                        null));
+            }
+        }
+        return changes;
+    }
+
+    /** Returns the change with its failure, if it has one. */
+    FleetChange makeChange(FleetChange change) {
+        try {
+            if (change.action() == Action.CANCEL) {
+                var _ = callSite(() -> client.cancelTask(change.task()), _ -> true);
+                return change;
+            }
+            PlacementAnswer answer =
+                    callSite(() -> client.putTask(getDeclared(change.task())), SiteReconciler::isFinal);
+            return switch (answer.outcome()) {
+                case PLACED -> change;
+                case REFUSED -> change.withFailure("refused: " + answer.reason());
+                case UNKNOWN -> change.withFailure("unknown: " + answer.detail());
+            };
+        } catch (CompletionException e) {
+            return change.withFailure(Objects.requireNonNull(e.getCause()).getMessage());
+        }
+    }
+
+    private static boolean isFinal(PlacementAnswer answer) {
+        return answer.outcome() == Outcome.PLACED
+                || (answer.outcome() == Outcome.REFUSED && !TRANSIENT_REASONS.contains(answer.reason()));
+    }
+
+    private List<String> describeFields(DiffAnswer.Diff diff, @Nullable TaskStatus current) {
+        if (current == null || diff.fields().isEmpty()) {
+            return diff.fields();
+        }
+        JsonNode before = Json.mergeObjects(Map.of(), current);
+        JsonNode after = Json.mergeObjects(Map.of(), getDeclared(diff.id()));
+        // A status has no parameters, which may hold a password.
+        return diff.fields().stream()
+                .map(field -> before.has(field)
+                        ? field + " " + before.get(field) + " -> " + (after.has(field) ? after.get(field) : "default")
+                        : field)
+                .toList();
+    }
+
+    private TaskSubmission getDeclared(String taskId) {
+        return Objects.requireNonNull(declared.get(taskId));
+    }
+
+    private List<List<TaskSubmission>> splitIntoBatches() {
+        int maxBytes = ApiLimits.MAX_BODY_BYTES - Json.toBytes(new DiffRequest(List.of())).length;
+        List<List<TaskSubmission>> batches = new ArrayList<>();
+        int sizeBytes = maxBytes;
+        for (TaskSubmission task : declared.values()) {
+            int taskBytes = Json.toBytes(task).length + 1;
+            if (sizeBytes + taskBytes > maxBytes) {
+                batches.add(new ArrayList<>());
+                sizeBytes = 0;
+            }
+            batches.getLast().add(task);
+            sizeBytes += taskBytes;
+        }
+        return batches;
+    }
+
+    /** Each request here has the same effect when it is repeated, so it is retried until its result is final. */
+    private <T> T callSite(Supplier<CompletableFuture<T>> request, Predicate<T> isFinal) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            permits.acquireUninterruptibly();
+            try {
+                T result = request.get().join();
+                if (isFinal.test(result) || attemptCount == MAX_ATTEMPT_COUNT) {
+                    return result;
+                }
+            } catch (CompletionException e) {
+                if (attemptCount == MAX_ATTEMPT_COUNT
+                        || !(e.getCause() instanceof ApiException failure && failure.isOutcomeUnknown())) {
+                    throw e;
+                }
+            } finally {
+                permits.release();
+            }
+            LockSupport.parkNanos(FIRST_DELAY.toNanos() << (attemptCount - 1));
+        }
+    }
+}

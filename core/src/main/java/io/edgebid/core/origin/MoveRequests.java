@@ -1,0 +1,158 @@
+package io.edgebid.core.origin;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.edgebid.core.ledger.TaskCounts;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Replies;
+import io.edgebid.core.negotiation.Demand;
+import io.edgebid.core.origin.MoveState.Preparing;
+import io.edgebid.core.origin.MoveState.Suspending;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a request for an existing task starts a move, needs none, or is refused. */
+public final class MoveRequests {
+    private final MoveCoordinator coordinator;
+    private final MoveTable moves;
+    private final Suspensions suspensions;
+    private final Origin origin;
+    private final RequestTable requests;
+
+    MoveRequests(
+            MoveCoordinator coordinator,
+            MoveTable moves,
+            Suspensions suspensions,
+            Origin origin,
+            RequestTable requests) {
+        this.coordinator = coordinator;
+        this.moves = moves;
+        this.suspensions = suspensions;
+        this.origin = origin;
+        this.requests = requests;
+    }
+
+    /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
+    public void moveTask(
+            TaskRecord stored, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
+        // Its answer would replace the update that is owed.
+        boolean updating = stored.getOwedMove().hasSpec();
+        TaskRecord task = updating
+                ? stored
+                : endUnrequestedMove(stored, stored.getOwedMove().getCause() != cause);
+        Move move = coordinator.createMove(task, cause, request, firstSentNanos);
+        move.cutoverNanos = cutoverNanos;
+        RefusalReason reason = findRefusalReason(move, task);
+        if (reason != null || updating) {
+            moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
+        } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
+            coordinator.start(move);
+        } else if (isRunning(task)) {
+            origin.answerInPlace(task, request);
+        } else {
+            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+        }
+    }
+
+    /** Changes a task that has not ended to {@code spec}, by a move that may stay at its site. */
+    public void updateTask(TaskRecord stored, TaskSpec spec, OpenRequest request, long firstSentNanos) {
+        MoveCause owedCause = stored.getOwedMove().getCause();
+        boolean repeated = spec.equals(Placements.getDeclaredSpec(stored));
+        // Its answer would replace the offload or recall that is owed.
+        boolean blocked = owedCause == MoveCause.MOVE_CAUSE_OFFLOAD || owedCause == MoveCause.MOVE_CAUSE_RECALL;
+        TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, /* abortsPreparation= */ true);
+        Move move = coordinator.createMove(
+                task.toBuilder().setSpec(spec).clearFailures().build(),
+                MoveCause.MOVE_CAUSE_UPDATE,
+                request,
+                firstSentNanos);
+        move.cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_UPDATE);
+        RefusalReason reason = blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task);
+        if (repeated) {
+            answerUnchanged(task, request);
+        } else if (reason != null) {
+            moves.refuse(move, reason, List.of());
+        } else if (spec.equals(task.getSpec()) && isRunning(task)) {
+            origin.answerInPlace(task, request);
+        } else {
+            coordinator.start(move);
+        }
+    }
+
+    private void answerUnchanged(TaskRecord task, OpenRequest request) {
+        Move other = moves.findMove(task.getSpec().getId());
+        boolean updating = task.getOwedMove().hasSpec();
+        // An update whose request is still open may yet change the spec, or change it back.
+        if ((other != null && other.isUpdate() && other.request != null)
+                || (task.hasPreviousSpec() && task.hasRequest())
+                || (task.getPreparation().getWinner().hasSpec()
+                        && task.getPreparation().hasRequest())
+                || !(updating ? task.hasPlacement() : isRunning(task))) {
+            requests.answer(
+                    request,
+                    Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));
+            return;
+        }
+        Placement placement = task.getPreparation().getWinner().hasSpec()
+                ? task.getPreparation().getWinner()
+                : task.getPlacement();
+        requests.answer(
+                request,
+                ClientReply.newBuilder()
+                        .setAnswer(Placements.describeWinner(task.getSpec().getId(), placement, !updating)
+                                .setPreparing(updating && TaskCounts.isPreparing(task)))
+                        .build());
+    }
+
+    /** Between two executions or on a silent machine, a task's fencing token may be stale. */
+    private boolean isRunning(TaskRecord task) {
+        return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING && !suspensions.isOnSilentMachine(task);
+    }
+
+    /** A move that no client waits for gives way to a request. So does its preparation, which can take minutes. */
+    private TaskRecord endUnrequestedMove(TaskRecord stored, boolean abortsPreparation) {
+        TaskRecord task = abortsPreparation
+                        && MoveState.of(stored) instanceof Preparing
+                        && !stored.getPreparation().hasRequest()
+                        && !MoveCoordinator.isHostUnreachable(stored)
+                ? origin.getPreparations().abortPreparation(stored, AbortCause.REPLACED)
+                : stored;
+        Move unrequested = moves.findMove(task.getSpec().getId());
+        if (unrequested != null
+                && unrequested.request == null
+                && !(unrequested.getState() instanceof Suspending)
+                && (Demand.isBackground(unrequested.demand.cause()) || (task.hasOwedMove() && task.hasPlacement()))) {
+            moves.refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+        }
+        return task;
+    }
+
+    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task) {
+        if (TaskTable.hasEnded(task)) {
+            return RefusalReason.REFUSAL_REASON_TASK_ENDED;
+        }
+        if (MoveCoordinator.isHostUnreachable(task)) {
+            return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+        }
+        if (Checkpoints.isTooLarge(task.getCheckpointError())
+                && task.hasPlacement()
+                && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
+            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
+        }
+        // An update may be what lets a pending task fit.
+        boolean idle = (move.isUpdate() && !task.hasPlacement())
+                ? !coordinator.isMoving(task.getSpec().getId())
+                : coordinator.isIdle(task);
+        return idle && !suspensions.isBlockedByMachine(move, task) ? null : RefusalReason.REFUSAL_REASON_TASK_BUSY;
+    }
+}

@@ -1,0 +1,157 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Updates race with offloads, recalls, cancellations and faults. {@code -Dupdate.seeds=N} runs more seeds. */
+class UpdatePropertyTest {
+    private static final List<String> SITES = List.of("origin", "host", "spare");
+    private static final String ORIGIN = SITES.getFirst();
+    private static final List<String> TASK_IDS = List.of("a", "b", "c");
+
+    /** Each PUT has its own memory_mib. These are those of the last placed one, and of later ones without an answer. */
+    private final Map<String, Set<Integer>> possibleSizesByTask = new HashMap<>();
+
+    private final Map<String, CompletableFuture<ClientReply>> openPuts = new HashMap<>();
+    private CityFixture city;
+    private SplittableRandom random;
+
+    static LongStream generateSeeds() {
+        return LongStream.rangeClosed(Long.getLong("update.firstSeed", 1), Long.getLong("update.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void taskEndsUpWithItsLastAcknowledgedSpecAndNothingLeaks(long seed) {
+        random = new SplittableRandom(seed);
+        CityFixture.Builder builder = CityFixture.builder();
+        SITES.forEach(site -> builder.addSite(site, 3, 4));
+        city = builder.startCity();
+        if (Boolean.getBoolean("update.trace")) {
+            city.printTrace();
+        }
+
+        for (int step = 0; step < 80; step++) {
+            runStep(step);
+            city.advanceMillis(Math.pow(2000, random.nextDouble()));
+        }
+        repairFaults();
+        // An owed move backs off for up to 64 s.
+        city.advanceMillis(100_000);
+
+        city.assertSafety();
+        List<TaskView> running = new ArrayList<>();
+        for (String id : TASK_IDS) {
+            TaskView task = city.awaitReply(
+                            city.startRequest(ORIGIN, ClientRequest.newBuilder().setGetTaskId(id)))
+                    .getTask();
+            if (task.hasSpec() && task.getState() != TaskState.TASK_STATE_CANCELLED) {
+                assertThat(task.getSpec().getMemoryMib()).as("%s", task).isIn(possibleSizesByTask.get(id));
+                assertThat(task.hasDelayedMove()).as("%s", task).isFalse();
+                assertThat(city.listRunningSites(id)).as("%s", task).containsExactly(task.getSite());
+                running.add(task);
+            } else {
+                assertThat(city.listRunningSites(id)).isEmpty();
+            }
+        }
+        for (String site : SITES) {
+            assertThat(city.getSite(site).getCommitted().getMemoryMib())
+                    .as("memory_mib at %s", site)
+                    .isEqualTo(running.stream()
+                            .filter(task -> task.getSite().equals(site))
+                            .mapToLong(task -> task.getSpec().getMemoryMib())
+                            .sum());
+            assertThat(city.getSite(site).getCommitted().getUplinkMbps())
+                    .as("uplink_mbps at %s", site)
+                    .isEqualTo(running.stream()
+                            .mapToLong(task -> computeUplinkMbps(task, site))
+                            .sum());
+        }
+    }
+
+    private static long computeUplinkMbps(TaskView task, String site) {
+        if (task.getSite().equals(site)) {
+            return task.getSpec().getUplinkMbps();
+        }
+        return site.equals(ORIGIN) ? task.getSpec().getForwardingMbps() : 0;
+    }
+
+    private void runStep(int step) {
+        String id = TASK_IDS.get(random.nextInt(TASK_IDS.size()));
+        String site = SITES.get(random.nextInt(SITES.size()));
+        switch (random.nextInt(18)) {
+            case 0, 1, 2 -> sendRequest(ClientRequest.newBuilder().setOffloadTaskId(id));
+            case 3 -> sendRequest(ClientRequest.newBuilder().setRecallTaskId(id));
+            case 4 -> sendRequest(ClientRequest.newBuilder().setCancelTaskId(id));
+            case 5 -> city.partitionSites(site);
+            case 6 -> {
+                if (city.listNodes(site).stream().allMatch(SimulatedNode::isAlive)) {
+                    city.getNode(site, random.nextInt(3)).cutPower();
+                }
+            }
+            case 7 -> repairFaults();
+            case 8 -> city.advanceMillis(5000);
+            default -> putTask(id, 100 + step);
+        }
+    }
+
+    private void putTask(String id, int memoryMib) {
+        if (openPuts.containsKey(id) && !openPuts.get(id).isDone()) {
+            return;
+        }
+        TaskSpec.Builder spec = createTask(id)
+                .setMemoryMib(memoryMib)
+                .setAcceleratorSlots(random.nextInt(1, 4))
+                .setUplinkMbps(random.nextInt(1, 20))
+                .setForwardingMbps(3)
+                .setModel("model-" + random.nextInt(3));
+        Set<Integer> sizes = possibleSizesByTask.computeIfAbsent(id, _ -> new HashSet<>());
+        sizes.add(memoryMib);
+        openPuts.put(
+                id,
+                city.startRequest(
+                                ORIGIN,
+                                ClientRequest.newBuilder()
+                                        .setPutTask(SubmitTask.newBuilder().setSpec(spec)))
+                        .whenComplete((reply, _) -> {
+                            if (reply != null && reply.hasAnswer()) {
+                                boolean placed = reply.getAnswer().getOutcome() == Outcome.OUTCOME_PLACED;
+                                sizes.removeIf(size -> (size == memoryMib) != placed);
+                            }
+                        }));
+    }
+
+    private void sendRequest(ClientRequest.Builder request) {
+        var _ = city.startRequest(ORIGIN, request);
+    }
+
+    private void repairFaults() {
+        city.healCuts();
+        SITES.stream()
+                .flatMap(site -> city.listNodes(site).stream())
+                .filter(node -> !node.isAlive())
+                .forEach(node -> node.restart(DiskState.INTACT));
+    }
+}
