@@ -35,6 +35,7 @@ class Observer:
         self.cleanup = cleanup
         self.arrivals = []
         self.errors = []
+        self.allows_state_loss = False  # After a fault, a task continues from an older checkpoint.
 
     def start_program(self, *arguments):
         process = self.cleanup.enter_context(subprocess.Popen([sys.executable, *arguments], stdout=subprocess.PIPE))
@@ -85,14 +86,13 @@ class CameraObserver(Observer):
                 last = result
 
     def check_result(self, last, result):
-        """Between adjacent frames of one execution, or across a planned move, the state must follow the clip."""
+        if not self.allows_state_loss and result["processed_frame_count"] != last["processed_frame_count"] + 1:
+            self.errors.append(f"processed_frame_count did not advance by 1: {last}, then {result}")
         if result["frame_index"] - last["frame_index"] >= self.FRAMES_PER_VEHICLE // 3:
-            return  # After a fault, a task has an older checkpoint and has missed vehicles.
+            return  # A vehicle can cross unseen in a gap of this length.
         crossing_counts = [(each["frame_index"] - self.FIRST_CROSSING_INDEX) // self.FRAMES_PER_VEHICLE for each in (last, result)]
         if result["vehicle_count"] - last["vehicle_count"] != crossing_counts[1] - crossing_counts[0]:
             self.errors.append(f"vehicle_count does not follow the clip: {last}, then {result}")
-        if result["processed_frame_count"] <= last["processed_frame_count"]:
-            self.errors.append(f"processed_frame_count went back: {last}, then {result}")
 
 
 class ChatObserver(Observer):
@@ -170,13 +170,14 @@ async def measure_steps(observers, arguments):
     task_fields = [observer.create_task_fields() for observer in observers]
     city = LocalCity(arguments.dir, task_ids, task_fields[0])
     for observer, task_id, fields, machine in zip(observers, task_ids, task_fields, arguments.machines):
-        await city.submit_task(task_id, machine=machine, **fields)
+        await city.submit_task(task_id, host=arguments.host, machine=machine, **fields)
         observer.start_stream(task_id)
     moves_in_stream = []
     recorder = asyncio.create_task(city.record_executions(lambda: moves_in_stream.append(observers[0].is_streaming())))
     await asyncio.gather(*map(collect_arrivals, observers))
     moves_in_stream.clear()
     for name in arguments.steps:
+        observers[0].allows_state_loss = name in FAULTS
         async for phase in (MOVES | FAULTS)[name](city):
             streams = await asyncio.gather(*map(collect_arrivals, observers))
             counts = {"move_count": len(moves_in_stream), "mid_stream_move_count": sum(moves_in_stream)}
@@ -199,5 +200,6 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("example", choices=OBSERVERS)
 parser.add_argument("--dir", type=Path, required=True, help="the directory of cluster up, with the example's executor.json")
 parser.add_argument("--steps", nargs="+", choices=[*MOVES, *FAULTS], default=[*MOVES], help="default: all but the faults")
-parser.add_argument("--machines", type=int, nargs="+", default=[0], help="a task starts on each of these machines of the origin")
+parser.add_argument("--host", default=ORIGIN, help="where the tasks start. With another site, wan-cut finds a cold origin")
+parser.add_argument("--machines", type=int, nargs="+", default=[0], help="a task starts on each of these machines of --host")
 asyncio.run(run_measurement(parser.parse_args()))

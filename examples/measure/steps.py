@@ -65,16 +65,16 @@ class LocalCity:
         await wait_until(f"{ORIGIN} answers {method} {path}", try_nodes)
         return answers[0]
 
-    async def request_placement(self, path, body=None):
+    async def request_placement(self, method, path, body=None):
         """A city that has just started refuses until its nodes have reported their machines and measured their links."""
 
         async def is_placed():
-            return (await self.call_origin("POST", path, body))["outcome"] == "placed"
+            return (await self.call_origin(method, path, body))["outcome"] == "placed"
 
-        await wait_until(f"POST {path} places the task", is_placed)
+        await wait_until(f"{method} {path} places the task", is_placed)
 
     async def submit_task(self, task_id, **fields):
-        await self.request_placement("/v1/tasks", {"id": task_id, "host": ORIGIN, **self.task_fields, **fields})
+        await self.request_placement("POST", "/v1/tasks", {"id": task_id, "host": ORIGIN, **self.task_fields, **fields})
 
     async def record_executions(self, on_execution):
         async for execution in watch_executions(self.site, self.task_id):
@@ -92,7 +92,7 @@ class LocalCity:
 
     async def request_offload(self):
         async with self.expect_move(to_origin=False):
-            await self.request_placement(f"/v1/tasks/{self.task_id}/offload")
+            await self.request_placement("POST", f"/v1/tasks/{self.task_id}/offload")
 
     async def wait_for_return(self):
         await wait_until(f"{self.task_id} is at {ORIGIN}", lambda: self.executions[-1].site == ORIGIN)
@@ -167,9 +167,17 @@ async def restart_nodes(city):
     yield "rolling restart"
 
 
+async def change_task(city):
+    fields = city.task_fields | {"memory_mib": 2 * city.task_fields["memory_mib"]}
+    async with city.expect_move(to_origin=True):
+        await city.request_placement("PUT", f"/v1/tasks/{city.task_id}", fields)
+    yield "change"
+
+
 async def cut_off_origin(city):
-    await city.request_offload()
-    yield "offload"
+    if city.executions[-1].site == ORIGIN:
+        await city.request_offload()
+        yield "offload"
     await city.publish_partitions([{"sites": [ORIGIN], "one_way": False}])
     await asyncio.sleep(OUTAGE_S)
     await city.publish_partitions([])
@@ -198,5 +206,6 @@ MOVES = {
     "machine-drain": drain_machine,
     "site-drain": drain_origin,
     "restart": restart_nodes,
+    "change": change_task,
 }
 FAULTS = {"wan-cut": cut_off_origin, "quorum-loss": kill_voters}
