@@ -76,7 +76,8 @@ class StreamingExamplesTest {
                 Files.isExecutable(LLAMA_PROGRAMS.resolve("llama-server")),
                 "llama.cpp and gguf in cli/target/llama, where .ci/run installs them");
         searchPath = LLAMA_PROGRAMS + File.pathSeparator + searchPath;
-        runProgram(new ProcessBuilder(LLAMA_PROGRAMS + "/python3", "examples/chat/write_model.py", "examples/chat/model.gguf"));
+        runProgram(new ProcessBuilder(
+                LLAMA_PROGRAMS + "/python3", "examples/chat/write_model.py", "examples/chat/model.gguf"));
 
         List<JsonNode> phases = measureSteps("chat", "offload", "machine-drain", "restart");
 
@@ -85,7 +86,8 @@ class StreamingExamplesTest {
             assertThat(phase.required("lost_count").asInt()).isZero();
             assertThat(phase.required("repeated_count").asInt()).isZero();
         });
-        assertThat(phases).anyMatch(phase -> phase.required("mid_stream_move_count").asInt() > 0);
+        assertThat(phases)
+                .anyMatch(phase -> phase.required("mid_stream_move_count").asInt() > 0);
     }
 
     /** Returns what the consumer saw in each phase of {@code steps}. */
