@@ -247,7 +247,7 @@ public final class LeaderContext {
         return timers;
     }
 
-    /** Returns how long log syncs had blocked this node in total, at the end of the latest batch. */
+    /** Returns how long this node's log syncs had taken in total, at the end of the latest batch. */
     public long getTotalSyncNanos() {
         return totalSyncNanos;
     }

@@ -26,4 +26,14 @@ public interface EventLoop {
             execute(() -> onFinished.accept(result));
         });
     }
+
+    /** As {@link #executeInBackground}, for the write that a commit waits for. It never queues behind other work. */
+    default void executeLogWrite(Runnable write, Runnable onFinished) {
+        executeInBackground(
+                () -> {
+                    write.run();
+                    return onFinished;
+                },
+                Runnable::run);
+    }
 }

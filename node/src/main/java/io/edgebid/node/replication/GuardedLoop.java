@@ -65,4 +65,9 @@ final class GuardedLoop implements EventLoop {
         };
         platform.loop().executeInBackground(guardedWork, this::runGuarded);
     }
+
+    @Override
+    public void executeLogWrite(Runnable write, Runnable onFinished) {
+        platform.loop().executeLogWrite(write, () -> runGuarded(onFinished));
+    }
 }

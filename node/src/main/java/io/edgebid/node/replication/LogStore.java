@@ -27,6 +27,10 @@ final class LogStore {
     private static final String GROUP_FILE = "group";
     private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
+    /** On a busy host, the wake-ups of another thread would delay a sync about this long. */
+    private static final long FAST_SYNC_NANOS = 10_000_000;
+
+    private static final int AVERAGED_SYNC_COUNT = 8;
 
     private final Disk disk;
     private final EventLoop loop;
@@ -41,10 +45,17 @@ final class LogStore {
     /** The file has this snapshot, or an earlier one and the entries in between. */
     private long snapshotIndex;
 
+    /** The one in progress. The file's format allows no second one before its sync. */
+    private @Nullable LogAppend append;
+    /** The lowest index that has been truncated since {@link #append} started. */
+    private long truncationIndex;
+
     private long nextIndex;
     private long snapshotBytes;
     private long entryBytes;
     private int slowSyncCount;
+    private long lastSyncNanos;
+    private long averageSyncNanos;
     private long totalSyncNanos;
 
     /** A snapshot and the entries after it. */
@@ -76,42 +87,94 @@ final class LogStore {
         return new StoredLog(snapshotIndex, ByteString.copyFrom(chunks), entries);
     }
 
-    /**
-     * Makes {@code log} durable, unless the log of an earlier incarnation is still newer. That can hold only for a
-     * learner that has not caught up, whose acknowledgements count toward no quorum.
-     */
+    /** Blocks until {@code log} is durable, with the exception that {@link #prepareAppend} states. */
     void saveLog(GroupId group, RaftLog log) {
-        try {
-            if (file == null) {
-                if (log.snapshotIndex() > 0
-                        && !LogOrder.isNewer(position, LogOrder.createPosition(group, log.lastLogOrSnapshotEntry()))) {
-                    replaceLog(group, log);
+        finishAppend();
+        prepareAppend(group, log);
+        finishAppend();
+    }
+
+    /**
+     * Starts to append the unsaved entries of {@code log} beside the event loop, unless an append is in progress. {@code
+     * onSaved} runs after the append that this call has started, if any.
+     */
+    void startSaving(GroupId group, RaftLog log, Runnable onSaved) {
+        LogAppend started = prepareAppend(group, log);
+        if (started != null) {
+            loop.executeLogWrite(started::writeOnce, () -> {
+                if (started.equals(append)) {
+                    finishAppend();
                 }
-            } else if (log.snapshotIndex() != snapshotIndex) {
+                onSaved.run();
+            });
+        }
+    }
+
+    /**
+     * Stores a new snapshot at once, and otherwise returns the append that is due. Does nothing while the log of an earlier
+     * incarnation is still newer. That can hold only for a learner that has not caught up, whose acknowledgements count
+     * toward no quorum.
+     */
+    private @Nullable LogAppend prepareAppend(GroupId group, RaftLog log) {
+        if (file == null) {
+            if (log.snapshotIndex() > 0
+                    && !LogOrder.isNewer(position, LogOrder.createPosition(group, log.lastLogOrSnapshotEntry()))) {
                 replaceLog(group, log);
-            } else if (nextIndex <= log.lastLogOrSnapshotIndex()) {
-                LogFileRecord record = encodeEntries(log, nextIndex);
-                long startNanos = loop.nanoTime();
-                file.appendRecord(record);
-                totalSyncNanos += loop.nanoTime() - startNanos;
-                if (rewrite != null) {
-                    rewrite.addRecord(record);
-                }
-                slowSyncCount = loop.nanoTime() - startNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
-                trackRecord(record);
             }
+        } else if (log.snapshotIndex() != snapshotIndex) {
+            replaceLog(group, log);
+        } else if (append == null && nextIndex <= log.lastLogOrSnapshotIndex()) {
+            LogFileRecord record = encodeEntries(log, nextIndex);
+            if (rewrite != null) {
+                rewrite.addRecord(record);
+            }
+            truncationIndex = Long.MAX_VALUE;
+            append = new LogAppend(file, record, loop.nanoTime());
+            return append;
+        }
+        return null;
+    }
+
+    /** Blocks until the append in progress, if any, is durable. */
+    private void finishAppend() {
+        if (append == null) {
+            return;
+        }
+        try {
+            trackRecord(append.waitUntilDurable());
         } catch (IOException e) {
             throw describeFailure(disk, "write", e);
         }
+        nextIndex = Math.min(nextIndex, truncationIndex);
+        lastSyncNanos = loop.nanoTime() - append.getStartNanos();
+        totalSyncNanos += lastSyncNanos;
+        averageSyncNanos += (lastSyncNanos - averageSyncNanos) / AVERAGED_SYNC_COUNT;
+        slowSyncCount = lastSyncNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
+        append = null;
+    }
+
+    /** Returns whether the file holds the log of this incarnation. */
+    boolean hasCurrentLog() {
+        return file != null;
+    }
+
+    /** Returns the index up to which this incarnation's log is durable. */
+    long getSavedIndex() {
+        return file == null ? 0 : nextIndex - 1;
+    }
+
+    long getLastSyncNanos() {
+        return lastSyncNanos;
     }
 
     long getTotalSyncNanos() {
         return totalSyncNanos;
     }
 
-    /** Makes the next {@link #saveLog} overwrite the entries from {@code index} on. */
+    /** Makes the next append overwrite the entries from {@code index} on. */
     void truncateEntries(long index) {
         nextIndex = Math.min(nextIndex, index);
+        truncationIndex = Math.min(truncationIndex, index);
     }
 
     /**
@@ -140,6 +203,7 @@ final class LogStore {
         try {
             // Otherwise the incarnation has ended meanwhile, or has installed the leader's snapshot.
             if (previous.equals(file)) {
+                finishAppend();
                 disk.renameFile(LogRewrite.FILE_NAME, LOG_FILE);
                 disk.syncDirectory();
                 file = next;
@@ -161,13 +225,17 @@ final class LogStore {
     }
 
     /** For a snapshot that the file's entries do not lead to. This node acknowledges nothing until it is stored. */
-    private void replaceLog(GroupId group, RaftLog log) throws IOException {
+    private void replaceLog(GroupId group, RaftLog log) {
         List<LogFileRecord> records = Stream.concat(
                         LogRewrite.streamSnapshotRecords(group, log.snapshotEntry()),
                         Stream.of(encodeEntries(log, log.snapshotIndex() + 1)))
                 .toList();
         closeLog();
-        file = WriteAheadLog.replaceFile(disk, LOG_FILE, records);
+        try {
+            file = WriteAheadLog.replaceFile(disk, LOG_FILE, records);
+        } catch (IOException e) {
+            throw describeFailure(disk, "write", e);
+        }
         records.forEach(this::trackRecord);
     }
 
@@ -212,6 +280,7 @@ final class LogStore {
     /** Ends the current incarnation's log. It stays on disk until {@link #saveLog} gets one that is as new. */
     void closeLog() {
         if (file != null) {
+            finishAppend();
             closeFile(file);
             file = null;
         }
@@ -261,7 +330,16 @@ final class LogStore {
         return file != null && rewrite == null && entryBytes > Math.max(minBytes, snapshotBytes);
     }
 
+    boolean isDiskFast() {
+        return append == null && averageSyncNanos < FAST_SYNC_NANOS;
+    }
+
     boolean isDiskSlow() {
-        return slowSyncCount >= MAX_SLOW_SYNC_COUNT;
+        return slowSyncCount >= MAX_SLOW_SYNC_COUNT || isDiskStalled();
+    }
+
+    /** Returns whether the append in progress has taken as long as the slow syncs that end a leadership. */
+    boolean isDiskStalled() {
+        return append != null && loop.nanoTime() - append.getStartNanos() > MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS;
     }
 }

@@ -44,6 +44,7 @@ final class RaftMember {
     private final GroupId group;
     private final RaftScheduler scheduler;
     private final RaftNodeImpl node;
+    private final LogWriter writer;
     private final FastHeartbeats heartbeats;
     private final FailureDetector failureDetector;
     private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
@@ -56,7 +57,8 @@ final class RaftMember {
     private RaftMember(LocalNode local, GroupId group, RaftNode.RaftNodeBuilder builder) {
         this.local = local;
         this.group = group;
-        this.scheduler = new RaftScheduler(local.getLoop(), local.getRandom());
+        this.scheduler = new RaftScheduler(
+                local.getLoop(), local.getRandom(), () -> getWriter().flushLeaderLog());
         this.node = (RaftNodeImpl) builder.setGroupId(group)
                 .setConfig(RaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(
@@ -73,6 +75,7 @@ final class RaftMember {
                 .setStore(new StoreAdapter())
                 .setRaftNodeReportListener(this::handleReport)
                 .build();
+        this.writer = new LogWriter(local, this, node);
         this.heartbeats = new FastHeartbeats(local, this);
         this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
     }
@@ -260,6 +263,7 @@ final class RaftMember {
         }
     }
 
+    /** Blocks until the whole log is durable. */
     void saveLog() {
         runIfOpen(() -> local.getStore().saveLog(group, getState().log()));
     }
@@ -326,6 +330,10 @@ final class RaftMember {
         return node.state();
     }
 
+    LogWriter getWriter() {
+        return writer;
+    }
+
     FastHeartbeats getHeartbeats() {
         return heartbeats;
     }
@@ -342,7 +350,12 @@ final class RaftMember {
     private final class StoreAdapter implements RaftStore {
         @Override
         public void flush() {
-            saveLog();
+            if (isRaftLeader()) {
+                // A lone voter that has just become leader, and counts its log as durable after this call.
+                saveLog();
+            } else {
+                writer.startSaving();
+            }
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.node.platform.EventLoop;
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftStateSummaryPublishTask;
@@ -33,12 +34,13 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
 
     private final EventLoop loop;
     private final RandomGenerator random;
+    private final Runnable flushTask;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private long lastReadNanos;
     /** MicroRaft treats time 0 as a leader heartbeat, and would refuse to vote until it timed out. */
     private long runningNanos = LEADER_TIMEOUT_NANOS;
 
-    /** The greatest lateness of a timer, which decays. It shows syncs, garbage collections and waits for a processor. */
+    /** The longest sync or lateness of a timer, which decays. Garbage collections and waits for a processor show in it. */
     private double stallNanos;
 
     private long stallUpdateNanos;
@@ -46,7 +48,9 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private boolean heartbeatRunning;
     private boolean closed;
 
-    RaftScheduler(EventLoop loop, RandomGenerator random) {
+    /** {@code flushTask} runs in place of each {@link FlushTask}. */
+    RaftScheduler(EventLoop loop, RandomGenerator random, Runnable flushTask) {
+        this.flushTask = flushTask;
         this.loop = loop;
         this.random = random;
         this.lastReadNanos = loop.nanoTime();
@@ -85,7 +89,7 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
 
     @Override
     public void submit(Runnable task) {
-        loop.execute(() -> execute(task));
+        loop.execute(() -> execute(task instanceof FlushTask ? flushTask : task));
     }
 
     @Override
@@ -117,8 +121,14 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
 
     private void recordLateness(long dueNanos, long nowNanos) {
         schedulingDelay.addSample(dueNanos, nowNanos);
+        recordStall(nowNanos - dueNanos);
+    }
+
+    /** Notes that the event loop was blocked for {@code durationNanos}, or that a snapshot's syncs could block it so long. */
+    void recordStall(long durationNanos) {
+        long nowNanos = loop.nanoTime();
         stallNanos = Math.max(
-                (double) Math.min(nowNanos - dueNanos, LEADER_TIMEOUT_NANOS),
+                (double) Math.min(durationNanos, LEADER_TIMEOUT_NANOS),
                 stallNanos * StrictMath.pow(2, (double) (stallUpdateNanos - nowNanos) / STALL_HALF_LIFE_NANOS));
         stallUpdateNanos = nowNanos;
     }

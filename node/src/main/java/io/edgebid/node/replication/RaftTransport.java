@@ -47,8 +47,8 @@ final class RaftTransport implements Transport {
             }
             packet.setAppendSequence(++appendCount);
         } else if (message instanceof AppendEntriesSuccessResponse) {
-            // MicroRaft does not flush entries that it already holds, and a snapshot is saved only once installed.
-            member.saveLog();
+            member.getWriter().sendAcknowledgement(recipient, packet);
+            return;
         } else if (message instanceof AppendEntriesFailureResponse) {
             packet.setCommitIndex(member.getState().commitIndex());
         }

@@ -136,6 +136,8 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+        // MicroRaft then drops entries from memory, which the file needs until it has the snapshot.
+        member.saveLog();
         member.runIfOpen(() -> replica.takeSnapshot().forEach(chunkConsumer));
     }
 

@@ -27,7 +27,7 @@ public interface ReplicatedLog extends Quorum {
     /** Returns whether this leader has had load recently. Its followers may then suspect even a short pause. */
     boolean hasLoad();
 
-    /** Returns how long the syncs of appended entries have blocked the event loop since this process started. */
+    /** Returns how long the syncs of appended entries have taken since this process started. */
     long getTotalSyncNanos();
 
     /**

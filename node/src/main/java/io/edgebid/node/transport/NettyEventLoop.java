@@ -22,6 +22,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -53,6 +55,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("background", /* daemon= */ true));
+    private final ExecutorService logExecutor =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-sync", /* daemon= */ true));
     private final boolean usesEpoll = Epoll.isAvailable();
     private final BootClock clock = BootClock.createSystemClock();
     private final Consumer<Throwable> fatalErrorHandler;
@@ -104,6 +108,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 }));
     }
 
+    @Override
+    public void executeLogWrite(Runnable write, Runnable onFinished) {
+        logExecutor.execute(() -> {
+            runTask(write);
+            execute(onFinished);
+        });
+    }
+
     /** Binds {@code address}. The listener accepts nothing until its {@code autoRead} option is turned on. */
     public Channel bindListener(InetSocketAddress address, Consumer<Channel> onAccepted) {
         ChannelFuture binding = new ServerBootstrap()
@@ -143,7 +155,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         // Interrupts file operations, and waits, so that nothing is written once the data directory is unlocked.
         backgroundExecutor.shutdownNow();
+        logExecutor.shutdownNow();
         backgroundExecutor.close();
+        logExecutor.close();
     }
 
     Bootstrap createBootstrap() {

@@ -138,6 +138,22 @@ final class SimulatedNode implements EventLoop {
         });
     }
 
+    /** The write takes effect at the end of its sync, so a crash before that loses it. */
+    @Override
+    public void executeLogWrite(Runnable write, Runnable onFinished) {
+        schedule(syncNanos, () -> {
+            if (alive) {
+                try {
+                    write.run();
+                } catch (IllegalStateException e) {
+                    handleFatalError(e);
+                }
+                busyUntilNanos = site.nowNanos;
+                execute(onFinished);
+            }
+        });
+    }
+
     @Override
     public String toString() {
         return "%d(alive=%b, voter=%b, leading=%b, voters=%s)"

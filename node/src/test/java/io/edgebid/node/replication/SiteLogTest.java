@@ -129,6 +129,53 @@ class SiteLogTest {
     }
 
     @Test
+    void commitsOnBothFollowersWhileTheLeadersDiskStalls() {
+        SimulatedNode leader = awaitIdleLeader();
+        leader.syncNanos = 5000 * MILLISECOND;
+
+        leader.replica.appendEntry(0, () -> {});
+
+        site.runUntil(10, () -> leader.replica.inFlightCount == 0);
+        site.runFor(1000);
+        assertThat(site.awaitLeader()).isNotSameAs(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void commitsOnlyAfterTheSlowerOfTwoSyncs(boolean leaderSlower) {
+        SimulatedNode leader = awaitIdleLeader();
+        SimulatedNode follower = site.listFollowers().getFirst();
+        site.listFollowers().getLast().crash();
+        leader.syncNanos = (leaderSlower ? 150 : 100) * MILLISECOND;
+        follower.syncNanos = (leaderSlower ? 100 : 150) * MILLISECOND;
+        // The follower now knows that its disk is slow.
+        leader.replica.appendEntry(0, () -> {});
+        site.runFor(500);
+
+        leader.replica.appendEntry(0, () -> {});
+        site.runFor(145);
+
+        assertThat(leader.replica.inFlightCount).isEqualTo(1);
+        assertThat(site.nodes).allMatch(node -> node.getBusyNanos() == 0);
+        site.runUntil(10, () -> leader.replica.inFlightCount == 0);
+    }
+
+    @Test
+    void keepsLeadershipWhileFollowersSyncForLongerThanTheLeaderTimeout() {
+        SimulatedNode leader = awaitIdleLeader();
+        site.listFollowers().forEach(follower -> follower.syncNanos = 150 * MILLISECOND);
+        leader.replica.appendEntry(0, () -> {});
+        site.runFor(500);
+        site.listFollowers().forEach(follower -> follower.syncNanos = 500 * MILLISECOND);
+
+        leader.replica.appendEntry(0, () -> {});
+        site.runFor(490);
+
+        assertThat(leader.replica.leading).isTrue();
+        site.runUntil(20, () -> leader.replica.inFlightCount == 0);
+    }
+
+    @Test
     void endsLeadershipWhenAppendIsRejected() {
         SimulatedNode leader = awaitIdleLeader();
         for (int index = 0; index < 2000; index++) {
