@@ -57,6 +57,7 @@ final class ApiWarmUp implements NodeService {
         sendRequest(channel, "POST /v1/shed", "{\"task_count\":2}", 200);
         sendRequest(channel, "DELETE /v1/tasks/task", "", 200);
         sendRequest(channel, "GET /v1/site", "", 200);
+        sendRequest(channel, "GET /livez", "", 200);
         sendRequest(channel, "GET /v1/holds", "", 503);
         JitWarmUp.repeatRounds(_ -> {
             SslHandler clientTls =

@@ -149,7 +149,11 @@ public final class NodeServer {
         if (config.declared().processExecutor() == null) {
             LOG.info("{} has no process_executor, so tasks are only simulated", config.file());
         }
-        apiLoop.execute(this::labelLogLines);
+        apiLoop.execute(() -> {
+            labelLogLines();
+            // Links the lambdas of a health check, which clients send in a burst. That compiles dozens of methods.
+            bridge.readNode(() -> true, _ -> {});
+        });
         loop.execute(() -> {
             labelLogLines();
             transport.keepConnected(List.of());

@@ -74,6 +74,8 @@ final class ProtocolWarmUp implements EventLoop {
                 index -> ClientRequest.newBuilder()
                         .setSubmit(SubmitTask.newBuilder().setSpec(createTask(prefix + index, index))));
         sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setOffloadTaskId(prefix + index));
+        // A client asks this when a busy leader leaves its ping unanswered.
+        sendBatch(1, _ -> ClientRequest.newBuilder().setGetSite(true));
         events.advanceTime(RUNNING_TIME);
         sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
         makeRoom(prefix + "room-");
