@@ -203,6 +203,9 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <edgebid.defaultLogLevel>off</edgebid.defaultLogLevel>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

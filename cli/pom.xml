@@ -26,11 +26,6 @@
       <version>4.7.7</version>
     </dependency>
     <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-      <version>1.6.8</version>
-    </dependency>
-    <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>
@@ -69,6 +64,27 @@
             </manifest>
           </archive>
         </configuration>
+        <executions>
+          <!-- edgebid-node.jar is only a manifest, which starts a node without the other modules. -->
+          <execution>
+            <id>node</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>node</classifier>
+              <excludes>
+                <exclude>**</exclude>
+              </excludes>
+              <archive combine.self="override">
+                <manifestEntries>
+                  <Main-Class>io.edgebid.node.server.NodeMain</Main-Class>
+                  <Class-Path>lib/edgebid-node-${project.version}.jar</Class-Path>
+                </manifestEntries>
+              </archive>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -76,3 +76,16 @@ no arguments once a command line exceeds a page, which a class path can, so the 
 
 The lower priority was later reverted ("Run a benchmark's nodes at normal priority again"): it raised the count of unknown
 answers, and lets any other load on the host starve the nodes.
+
+## A node of its own
+
+An installed node took all of these options from `lab`, through a second JVM that printed them. It so saw two processors and mapped
+its class archive at a fixed address, which helps only JVMs that share a host. `bin/node.options` omits those options, and the two for
+AOT profiles and lock deflation. A city on one host has the same set as before.
+
+The collector and the compiler stay, on earlier evidence: C2 placed more under sustained load in one run
+([separate-hosts.md](separate-hosts.md)), but more than doubled the start-up time ([admission-control.md](admission-control.md)).
+Neither C2 nor the new set was measured on a machine with one node.
+
+The node decides whether to load the plugin, since the launcher would have to parse JSON, and a second command would break
+`edgebid node` on a released benchmark's configuration.

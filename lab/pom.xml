@@ -33,4 +33,18 @@
       <version>57.1.0</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>*.options</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -8,6 +8,9 @@
     <file>
       <source>${project.build.directory}/edgebid.jar</source>
     </file>
+    <file>
+      <source>${project.build.directory}/edgebid-node.jar</source>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
@@ -22,6 +25,7 @@
       <outputDirectory/>
       <includes>
         <include>bin/edgebid</include>
+        <include>bin/*.options</include>
         <include>bin/toolchain.sh</include>
         <include>*.md</include>
         <include>LICENSE</include>

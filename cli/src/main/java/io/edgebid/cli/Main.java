@@ -24,8 +24,6 @@ import io.edgebid.cli.site.SiteCommand;
 import io.edgebid.cli.site.StatusCommand;
 import io.edgebid.cli.site.SubmitCommand;
 import io.edgebid.cli.site.UndrainCommand;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -85,23 +83,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        boolean startsNode = arguments.length == 3
-                && arguments[0].equals("node")
-                && arguments[1].equals("--config")
-                && !arguments[2].startsWith("-");
-        System.exit(
-                startsNode
-                        ? runNode(arguments[2])
-                        : createCommandLine(arguments).execute(arguments));
-    }
-
-    /** Bypasses picocli, whose class files are too old for the AOT cache (journal/node-cpu.md). */
-    private static int runNode(String configFile) {
-        try {
-            return NodeCommand.runNode(Path.of(configFile));
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            return ErrorReporter.reportFailure(e, createCommandLine("node"));
-        }
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
     /** Registers only the subcommand that {@code arguments} name, if any, since each costs start-up time. */

@@ -27,7 +27,6 @@ import io.edgebid.lab.cluster.ClusterDirectory;
 import io.edgebid.lab.cluster.ClusterLauncher;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.ClusterSpec;
-import io.edgebid.lab.cluster.NodeJvm;
 import io.edgebid.lab.demo.DemoActions;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.record.RunRecord;
@@ -206,7 +205,7 @@ class BrowserTest {
     @Test
     @Tag("slow")
     void dashboardFollowsARealCity() throws Exception {
-        AotCache cache = new AotCache(new NodeJvm(Main.class.getName(), List.of()), AotCache.Mode.OFF, _ -> {});
+        AotCache cache = new AotCache(List.of(), AotCache.Mode.OFF, _ -> {});
         try (Cluster cluster =
                         new ClusterLauncher(cache, _ -> {}).startCity(ClusterSpec.of(CITY), directory.resolve("city"));
                 ClientTransport transport = new ClientTransport(1)) {

@@ -2,7 +2,7 @@ package io.edgebid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.edgebid.cli;
 
+import static io.edgebid.api.ExitCodes.INVALID_INPUT;
+import static io.edgebid.api.ExitCodes.SUCCESS;
 import static io.edgebid.cli.CommandProcesses.runInProcess;
-import static io.edgebid.cli.output.ExitCodes.INVALID_INPUT;
-import static io.edgebid.cli.output.ExitCodes.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.install.FileTrees;

@@ -2,7 +2,7 @@ package io.edgebid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;

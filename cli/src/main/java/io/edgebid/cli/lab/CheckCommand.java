@@ -1,6 +1,6 @@
 package io.edgebid.cli.lab;
 
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.report.Report;

@@ -1,6 +1,6 @@
 package io.edgebid.cli.lab;
 
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.site.QueryCommand;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;

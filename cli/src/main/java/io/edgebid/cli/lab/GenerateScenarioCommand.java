@@ -2,7 +2,7 @@ package io.edgebid.cli.lab;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.generator.GeneratorSettings;

@@ -3,18 +3,12 @@ package io.edgebid.cli.lab;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.bench.AotCache;
 import io.edgebid.lab.cluster.ClusterLauncher;
-import io.edgebid.lab.cluster.NodeJvm;
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** The options of the commands that start nodes. */
 final class LaunchOptions {
-    @Spec(Spec.Target.MIXEE)
-    CommandSpec spec;
-
     @Option(
             names = "--jvm-option",
             paramLabel = "OPTION",
@@ -29,7 +23,7 @@ final class LaunchOptions {
     AotCache.Mode aotCacheMode = AotCache.Mode.AUTO;
 
     ClusterLauncher createLauncher(OutputOptions output) {
-        NodeJvm jvm = new NodeJvm(spec.root().userObject().getClass().getName(), jvmOptions);
-        return new ClusterLauncher(new AotCache(jvm, aotCacheMode, output::printProgress), output::printProgress);
+        return new ClusterLauncher(
+                new AotCache(jvmOptions, aotCacheMode, output::printProgress), output::printProgress);
     }
 }

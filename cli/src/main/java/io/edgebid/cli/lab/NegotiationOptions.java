@@ -1,6 +1,5 @@
 package io.edgebid.cli.lab;
 
-import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.node.config.NegotiationOverrides;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -11,7 +10,7 @@ final class NegotiationOptions {
             names = "--addressing",
             paramLabel = "MODE",
             description = "Who receives an announcement: split, or the baselines all and nearest_8.")
-    NegotiationPolicy.@Nullable Addressing addressing;
+    NegotiationOverrides.@Nullable AddressingName addressing;
 
     @Option(
             names = "--burst-bidder-count",

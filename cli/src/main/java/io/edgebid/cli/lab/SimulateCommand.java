@@ -1,10 +1,9 @@
 package io.edgebid.cli.lab;
 
-import io.edgebid.cli.output.ExitCodes;
-import io.edgebid.cli.output.LogConfigurator;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
-import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.lab.bench.OutputDirectory;
+import io.edgebid.lab.plugin.Baseline;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.replay.ReplayTiming;
@@ -13,6 +12,7 @@ import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
 import io.edgebid.lab.simulation.random.RandomRun;
 import io.edgebid.lab.simulation.random.SeedRange;
+import io.edgebid.node.server.LogConfigurator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -136,8 +136,8 @@ public final class SimulateCommand implements Callable<Integer> {
                     spec.commandLine(), "give either SCENARIO_DIR and --output, or --random with optional --seeds");
         }
         Scenario scenario = cacheOption.applyTo(overlayOptions.readScenario(scenarioDirectory, seed));
-        SimulationSettings settings = new SimulationSettings(
-                seed, processesPerSite, negotiationOptions.toOverrides().applyTo(NegotiationPolicy.DEFAULT));
+        SimulationSettings settings =
+                new SimulationSettings(seed, processesPerSite, Baseline.createPolicy(negotiationOptions.toOverrides()));
         ReplayTiming timing = timingOptions.toTiming();
         RunRecord record = runSimulation(trace -> SimulatedReplay.simulateScenario(scenario, timing, settings, trace));
         new RunDirectory(outputDirectory).writeRecord(record);

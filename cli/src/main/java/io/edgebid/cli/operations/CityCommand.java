@@ -1,8 +1,8 @@
 package io.edgebid.cli.operations;
 
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.NodeInfo;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.cli.output.TerminalText;
 import io.edgebid.core.model.Site;

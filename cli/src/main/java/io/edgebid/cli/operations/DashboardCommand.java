@@ -1,7 +1,7 @@
 package io.edgebid.cli.operations;
 
 import io.edgebid.api.ClientConfig;
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.site.SiteOptions;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.dashboard.Dashboard;

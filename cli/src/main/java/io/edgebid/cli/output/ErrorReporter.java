@@ -1,11 +1,8 @@
 package io.edgebid.cli.output;
 
 import io.edgebid.api.ApiException;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.Failures;
-import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -23,29 +20,14 @@ public final class ErrorReporter {
             return ExitCodes.INVALID_INPUT;
         }
         String message = String.valueOf(exception.getMessage()).replaceFirst("^Error: ", "");
-        printError(command, message + " (see '" + command.getCommandSpec().qualifiedName() + " --help')");
+        Failures.printError(
+                command.getErr(), message + " (see '" + command.getCommandSpec().qualifiedName() + " --help')");
         UnmatchedArgumentException.printSuggestions(exception, command.getErr());
         return ExitCodes.INVALID_INPUT;
     }
 
     public static int reportFailure(Exception exception, CommandLine command) {
-        if (System.getenv("EDGEBID_DEBUG") != null) {
-            exception.printStackTrace(command.getErr());
-        }
-        Throwable cause = unwrapCause(exception);
-        printError(command, describeFailure(cause));
-        return switch (cause) {
-            case ApiException failure when failure.isOutcomeUnknown() -> ExitCodes.UNKNOWN_OUTCOME;
-            case ApiException _, IllegalArgumentException _, NoSuchFileException _ -> ExitCodes.INVALID_INPUT;
-            default -> ExitCodes.FAILURE;
-        };
-    }
-
-    private static Throwable unwrapCause(Throwable failure) {
-        boolean wrapper = failure instanceof CompletionException
-                || failure instanceof ExecutionException
-                || failure instanceof UncheckedIOException;
-        return wrapper && failure.getCause() != null ? unwrapCause(failure.getCause()) : failure;
+        return Failures.reportFailure(exception, ErrorReporter::describeFailure, command.getErr());
     }
 
     private static String describeFailure(Throwable failure) {
@@ -54,9 +36,5 @@ public final class ErrorReporter {
                 TerminalText.escapeControlCharacters(remote.getProblem().detail());
             default -> Failures.describeFailure(failure);
         };
-    }
-
-    static void printError(CommandLine command, String message) {
-        command.getErr().println("edgebid: " + message);
     }
 }

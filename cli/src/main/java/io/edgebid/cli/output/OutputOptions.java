@@ -1,5 +1,6 @@
 package io.edgebid.cli.output;
 
+import io.edgebid.api.Failures;
 import io.edgebid.api.json.Json;
 import java.io.PrintWriter;
 import java.util.function.Function;
@@ -29,6 +30,6 @@ public final class OutputOptions {
     }
 
     public void printDiagnostic(String message) {
-        ErrorReporter.printError(spec.commandLine(), TerminalText.escapeControlCharacters(message));
+        Failures.printError(spec.commandLine().getErr(), TerminalText.escapeControlCharacters(message));
     }
 }

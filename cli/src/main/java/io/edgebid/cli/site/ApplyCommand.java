@@ -1,8 +1,8 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.cli.site.FleetChange.Action;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;

@@ -1,8 +1,8 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import java.io.IOException;
 import picocli.CommandLine.Command;

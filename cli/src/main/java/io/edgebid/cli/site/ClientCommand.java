@@ -1,9 +1,9 @@
 package io.edgebid.cli.site;
 
 import io.edgebid.api.ApiException;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.json.Json;
 import io.edgebid.cli.output.ErrorReporter;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;

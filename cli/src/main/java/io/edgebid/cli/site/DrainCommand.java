@@ -2,7 +2,7 @@ package io.edgebid.cli.site;
 
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DrainStatus;
-import io.edgebid.cli.output.ExitCodes;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.TerminalText;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;

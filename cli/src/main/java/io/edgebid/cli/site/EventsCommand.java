@@ -2,8 +2,8 @@ package io.edgebid.cli.site;
 
 import io.edgebid.api.EventFilter;
 import io.edgebid.api.EventType;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.TaskEvent;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.EventSubscription;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.PlacementAnswer;
-import io.edgebid.cli.output.ExitCodes;
 import java.io.IOException;
 import java.util.UUID;
 import picocli.CommandLine.Option;

@@ -1,7 +1,7 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.RecoveryAnswer;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.GuestListing;
 import io.edgebid.api.TaskListing;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import java.io.IOException;

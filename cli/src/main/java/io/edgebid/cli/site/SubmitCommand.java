@@ -2,10 +2,10 @@ package io.edgebid.cli.site;
 
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DryRunAnswer;
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
-import io.edgebid.cli.output.ExitCodes;
 import io.edgebid.client.ClientTransport;
 import java.io.IOException;
 import java.util.List;

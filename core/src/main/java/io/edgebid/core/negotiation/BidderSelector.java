@@ -80,9 +80,7 @@ final class BidderSelector {
         // Only declines widen a round. Late replies mean overload or a fault, where more holds would do harm.
         int doublingCount = negotiation.hasUndecidedOffer() ? 0 : Math.min(negotiation.roundCount, MAX_BIDDER_COUNT);
         int bidderCount = (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << doublingCount;
-        if (bidderCount > 1
-                || negotiation.roundCount > 0
-                || policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
+        if (bidderCount > 1 || negotiation.roundCount > 0 || policy.addressing() != null) {
             return drawBidders(negotiation, bidderCount);
         }
         long reachNanos = Math.min(negotiation.limitNanos, radiusNanos);
@@ -113,8 +111,10 @@ final class BidderSelector {
 
     private void loadCandidates() {
         if (candidates.isEmpty()) {
-            boolean nearestOnly = policy.addressing() == NegotiationPolicy.Addressing.NEAREST_8;
-            candidates = peers.listNearestCandidates(nearestOnly ? MAX_BIDDER_COUNT : Integer.MAX_VALUE);
+            candidates = peers.listNearestCandidates(Integer.MAX_VALUE);
+            if (policy.addressing() != null) {
+                candidates = policy.addressing().selectRecipients(candidates);
+            }
             radiusNanos = Radius.computeCommonRadius(candidates);
         }
     }
@@ -175,7 +175,7 @@ final class BidderSelector {
         if (likely.size() <= SHORTAGE_SITE_COUNT) {
             prober.recordShortage(negotiation.limitNanos, negotiation.resources);
         }
-        if (policy.addressing() != NegotiationPolicy.Addressing.SPLIT) {
+        if (policy.addressing() != null) {
             return new Selection(
                     Stream.concat(likely.stream(), unlikely.stream()).toList(), worthWaiting);
         }

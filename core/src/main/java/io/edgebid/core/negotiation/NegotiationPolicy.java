@@ -1,8 +1,13 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.peer.Peer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The choices that affect placement quality and speed but never safety.
  *
+ * @param addressing null to announce to a few sites, drawn in proportion to their estimated room
  * @param burstBidderCount bidders per task in the first round of a burst
  * @param quietBidderCount bidders per task in the first round when the origin has few requests
  * @param reservePrice a bid at or under this price is awarded in advance; negative for never
@@ -10,21 +15,17 @@ package io.edgebid.core.negotiation;
  * @param bidRevision whether bidders revise declines and prices
  */
 public record NegotiationPolicy(
-        Addressing addressing,
+        @Nullable Addressing addressing,
         int burstBidderCount,
         int quietBidderCount,
         double reservePrice,
         double steering,
         boolean bidRevision) {
-    public static final NegotiationPolicy DEFAULT = new NegotiationPolicy(Addressing.SPLIT, 1, 2, 1.1, 8, true);
+    public static final NegotiationPolicy DEFAULT = new NegotiationPolicy(null, 1, 2, 1.1, 8, true);
 
-    /** Who receives an announcement. */
-    public enum Addressing {
-        /** A few sites, drawn in proportion to their estimated room. */
-        SPLIT,
-        /** Every site within the limit: the textbook contract net, kept as a baseline. */
-        ALL,
-        /** The eight nearest sites, kept as a baseline. */
-        NEAREST_8
+    /** Replaces the draw of bidders, so that a benchmark can compare it with a baseline. */
+    public interface Addressing {
+        /** Returns the sites that receive every announcement for which they are eligible. */
+        List<Peer> selectRecipients(List<Peer> nearestFirst);
     }
 }

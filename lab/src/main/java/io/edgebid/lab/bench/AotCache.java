@@ -7,6 +7,7 @@ import io.edgebid.lab.cluster.ClusterSpec;
 import io.edgebid.lab.cluster.NodeJvm;
 import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.node.server.NodeMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
  * Gives nodes a JDK ahead-of-time cache of loaded and linked classes. It is recorded from a real run of a small city,
  * and stored beside the jar, once for each build and set of JVM options. See journal/jvm-flags.md.
  */
-public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implements ClusterLauncher.JvmSource {
+public record AotCache(List<String> userOptions, Mode mode, Consumer<String> progress)
+        implements ClusterLauncher.JvmSource {
     /** Below this, the training run takes longer than the start-up time that it saves. */
     private static final int MIN_AUTO_PROCESS_COUNT = 100;
 
@@ -33,7 +35,10 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
     }
 
     @Override
-    public NodeJvm prepareJvm(int processCount) throws IOException, InterruptedException {
+    public NodeJvm prepareJvm(int processCount, List<String> hostOptions) throws IOException, InterruptedException {
+        NodeJvm jvm = new NodeJvm(
+                NodeMain.class.getName(),
+                Stream.concat(hostOptions.stream(), userOptions.stream()).toList());
         List<Path> classPath = NodeJvm.listClassPath();
         Path jarDirectory = classPath.getFirst().resolveSibling("");
         // The JDK caches classes from jars only.
@@ -46,7 +51,7 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
         if (!Files.exists(cacheFile) && worthBuilding && Files.isWritable(jarDirectory)) {
             deleteOtherBuilds(Files.createDirectories(buildDirectory));
             try {
-                buildCache(cacheFile);
+                buildCache(jvm, cacheFile);
             } catch (IOException e) {
                 if (mode == Mode.ON) {
                     throw e;
@@ -83,10 +88,10 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
     }
 
     /** On failure the training directory stays, since the error refers to its logs. */
-    private void buildCache(Path cacheFile) throws IOException, InterruptedException {
+    private void buildCache(NodeJvm jvm, Path cacheFile) throws IOException, InterruptedException {
         progress.accept("building the AOT cache from a training run (once per build)");
         Path directory = Files.createTempDirectory(cacheFile.getParent(), "training");
-        Path recording = recordTrainingRun(directory);
+        Path recording = recordTrainingRun(jvm, directory);
         Path newCacheFile = directory.resolve("cache.aot");
         Path logFile = directory.resolve("create.log");
         List<String> command = new ArrayList<>(List.of(NodeJvm.getExecutable()));
@@ -106,14 +111,11 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
     }
 
     /** Returns the largest recording, which is that of the node that played the most roles. */
-    private Path recordTrainingRun(Path directory) throws IOException, InterruptedException {
+    private static Path recordTrainingRun(NodeJvm jvm, Path directory) throws IOException, InterruptedException {
         // Relative to each node's own directory.
         String recordingName = "recording.aotconf";
         NodeJvm recordingJvm = new NodeJvm(TrainingMain.class.getName(), jvm.extraOptions())
-                .withOptions(
-                        "-D" + TrainingMain.MAIN_CLASS_PROPERTY + "=" + jvm.mainClass(),
-                        "-XX:AOTMode=record",
-                        "-XX:AOTConfiguration=" + recordingName);
+                .withOptions("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recordingName);
         Scenario scenario = TrainingScenario.create();
         ClusterSpec spec = ClusterSpec.of(scenario.city());
         var _ = new Benchmark(
@@ -121,7 +123,7 @@ public record AotCache(NodeJvm jvm, Mode mode, Consumer<String> progress) implem
                         ReplayTiming.NO_WAITS,
                         new OutputDirectory(directory, /* overwrite= */ false),
                         _ -> {})
-                .runOnNewCluster(new ClusterLauncher(_ -> recordingJvm, _ -> {}), spec);
+                .runOnNewCluster(new ClusterLauncher((_, _) -> recordingJvm, _ -> {}), spec);
         return FileTrees.listTree(directory).stream()
                 .filter(file -> file.endsWith(recordingName))
                 .max(Comparator.comparingLong(file -> file.toFile().length()))

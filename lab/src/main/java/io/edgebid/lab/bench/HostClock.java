@@ -2,7 +2,7 @@ package io.edgebid.lab.bench;
 
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
-import io.edgebid.node.record.ClockReading;
+import io.edgebid.lab.recorder.ClockReading;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

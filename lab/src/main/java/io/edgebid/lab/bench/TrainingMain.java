@@ -1,6 +1,7 @@
 package io.edgebid.lab.bench;
 
 import io.edgebid.core.proto.Frame;
+import io.edgebid.node.server.NodeMain;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.jar.JarFile;
  * the run does not reach, each of which a leader would otherwise read from its jar in the middle of a burst.
  */
 final class TrainingMain {
-    static final String MAIN_CLASS_PROPERTY = "edgebid.mainClass";
 
     private static final String CLASS_SUFFIX = ".class";
 
@@ -30,8 +30,6 @@ final class TrainingMain {
                 }
             }
         }
-        Class.forName(System.getProperty(MAIN_CLASS_PROPERTY))
-                .getMethod("main", String[].class)
-                .invoke(null, (Object) arguments);
+        NodeMain.main(arguments);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.MoveRequest;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
@@ -12,7 +13,6 @@ import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
-import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;

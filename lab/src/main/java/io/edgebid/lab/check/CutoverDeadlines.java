@@ -2,9 +2,9 @@ package io.edgebid.lab.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.LedgerLine;
-import io.edgebid.node.record.LedgerLine.Cause;
 
 /** Says until when a move may keep both its source's and its winner's capacity. */
 record CutoverDeadlines(RunIndex run) {

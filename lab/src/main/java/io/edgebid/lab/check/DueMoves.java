@@ -2,8 +2,8 @@ package io.edgebid.lab.check;
 
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package io.edgebid.lab.check;
 
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.api.json.Json;
-import io.edgebid.node.record.ExecutionLine;
-import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.ExecutionLine;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

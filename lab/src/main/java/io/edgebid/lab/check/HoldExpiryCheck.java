@@ -3,9 +3,9 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

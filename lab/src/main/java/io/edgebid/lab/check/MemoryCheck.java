@@ -3,8 +3,8 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.lab.check.ModelResidency.Location;
+import io.edgebid.lab.recorder.ExecutionLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.ExecutionLine;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.edgebid.lab.check;
 
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.api.json.Json;
-import io.edgebid.node.record.ExecutionLine;
+import io.edgebid.lab.recorder.ExecutionLine;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package io.edgebid.lab.check;
 
-import io.edgebid.node.record.LedgerLine;
-import io.edgebid.node.record.LedgerLine.Cause;
+import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,11 +3,11 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.MoveRequest;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.stream.Stream;
 

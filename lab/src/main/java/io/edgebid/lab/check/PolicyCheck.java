@@ -2,11 +2,11 @@ package io.edgebid.lab.check;
 
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Drain;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -2,8 +2,8 @@ package io.edgebid.lab.check;
 
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Resources;
+import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.scenario.SiteUsage;
-import io.edgebid.node.record.LedgerLine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

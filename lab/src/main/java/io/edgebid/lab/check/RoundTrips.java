@@ -1,11 +1,11 @@
 package io.edgebid.lab.check;
 
+import io.edgebid.lab.emulation.LinkModel;
+import io.edgebid.lab.emulation.Route;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.emulation.LinkModel;
-import io.edgebid.node.emulation.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

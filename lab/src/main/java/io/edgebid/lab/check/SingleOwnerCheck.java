@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

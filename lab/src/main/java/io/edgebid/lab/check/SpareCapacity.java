@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.DeviceLoad;
 import io.edgebid.lab.scenario.SiteUsage;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.LedgerLine;
-import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

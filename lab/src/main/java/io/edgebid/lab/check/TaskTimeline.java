@@ -3,9 +3,9 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

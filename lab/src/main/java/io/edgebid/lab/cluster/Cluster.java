@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.NodeId;
 import io.edgebid.install.FileTrees;
+import io.edgebid.lab.emulation.EmulationFiles;
+import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
-import io.edgebid.node.emulation.EmulationFiles;
-import io.edgebid.node.emulation.LinkFaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

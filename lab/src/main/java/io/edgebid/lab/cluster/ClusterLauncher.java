@@ -25,7 +25,8 @@ public final class ClusterLauncher {
     /** Called only after the input is validated, since it may spend time on building an AOT cache. */
     @FunctionalInterface
     public interface JvmSource {
-        NodeJvm prepareJvm(int processCount) throws IOException, InterruptedException;
+        /** {@code hostOptions} suit the way in which the nodes share this host. */
+        NodeJvm prepareJvm(int processCount, List<String> hostOptions) throws IOException, InterruptedException;
     }
 
     public ClusterLauncher(JvmSource jvmSource, Consumer<String> progress) {
@@ -81,9 +82,12 @@ public final class ClusterLauncher {
         }
     }
 
+    private static Directory readCityDirectory(ClusterDirectory directory) {
+        return JsonFiles.read(directory.getDirectoryFile(), DirectoryFile.class).toDirectory();
+    }
+
     private static void checkSameSites(ClusterDirectory directory, Directory expected) {
-        Directory actual = JsonFiles.read(directory.getDirectoryFile(), DirectoryFile.class)
-                .toDirectory();
+        Directory actual = readCityDirectory(directory);
         if (!Set.copyOf(actual.getSites()).equals(Set.copyOf(expected.getSites()))) {
             throw new IllegalArgumentException(
                     directory.root() + " holds the data of a city with other sites, machines or --processes-per-site");
@@ -98,7 +102,9 @@ public final class ClusterLauncher {
                 .forEach((process, configFile) -> runningPids.put(configFile, process.pid()));
         int processCount = manifest.nodes().size() - runningPids.size();
         HostMemory.checkCapacity(processCount);
-        NodeJvm jvm = jvmSource.prepareJvm(processCount);
+        boolean singleHost = manifest.nodes().size()
+                == readCityDirectory(directory).listNodes().size();
+        NodeJvm jvm = jvmSource.prepareJvm(processCount, singleHost ? NodeJvm.SINGLE_HOST_OPTIONS : List.of());
         jvm.writeOptionsFile(directory);
 
         progress.accept("starting " + processCount + " nodes");

@@ -1,8 +1,8 @@
 package io.edgebid.lab.cluster;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
-import io.edgebid.node.emulation.LinkFaults;
 import java.io.IOException;
 import java.util.List;
 

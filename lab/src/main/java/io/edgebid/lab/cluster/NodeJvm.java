@@ -1,8 +1,13 @@
 package io.edgebid.lab.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.model.NodeId;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,63 +15,38 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * How a node's JVM is started: with this process's JDK and class path.
+ * How a node's JVM is started: with this process's JDK and class path, and the options of an installed node.
  *
- * @param extraOptions follow the default options, and so override them
+ * @param extraOptions follow those options, and so override them
  */
 public record NodeJvm(String mainClass, List<String> extraOptions) {
-    /** Chosen for hundreds of JVMs on one host; journal/jvm-flags.md has what each gains. */
-    private static final List<String> DEFAULT_OPTIONS = List.of(
-            "-XX:+UseSerialGC",
-            "-Xms20m",
-            "-XX:NewSize=10m",
-            // Bounds what one young collection copies, and so its pause (journal/stalls.md).
-            "-XX:MaxNewSize=64m",
-            // Reaches that size sooner when an overload begins (journal/admission-queue.md).
-            "-XX:NewRatio=1",
-            // A survivor is copied once. With empty survivor spaces, the young generation also grows with the old one
-            // at every collection, and not only at full ones (journal/single-origin.md).
-            "-XX:MaxTenuringThreshold=0",
-            "-XX:SurvivorRatio=100",
-            // The node collects its whole heap after it has grown, and that should return the excess at once.
-            "-XX:-ShrinkHeapInSteps",
-            "-XX:MinHeapFreeRatio=20",
-            "-XX:MaxHeapFreeRatio=30",
-            // Only address space until it is used. It fits a ledger at its limits (journal/audit.md).
-            "-Xmx2g",
-            "-Xss512k",
+    /** For hundreds of JVMs on one host; journal/jvm-flags.md has what each gains. */
+    static final List<String> SINGLE_HOST_OPTIONS = List.of(
             "-XX:ActiveProcessorCount=2",
-            "-XX:TieredStopAtLevel=1",
-            // The warm-up calls many methods fewer times than the default threshold.
-            "-XX:CompileThresholdScaling=0.1",
-            // Otherwise a backlogged compiler skips or drops those methods, and compiles them in the first burst.
-            "-XX:Tier3LoadFeedback=100",
-            "-XX:TieredCompileTaskTimeout=20000",
-            // Otherwise a growing code cache causes full collections, which discard the code that only a burst runs.
-            "-XX:-UseCodeCacheFlushing",
-            "-XX:SweeperThreshold=100",
             // At a fixed address, the class archive's pages are shared by all nodes of a host.
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:ArchiveRelocationMode=0",
             // Method profiles serve only C2, and enlarge the archive.
             "-XX:-AOTRecordTraining",
             "-XX:-AOTReplayTraining",
-            "-XX:TrimNativeHeapInterval=10000",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:-UsePerfData",
             // Saves four wake-ups a second; a node hardly locks.
-            "-XX:AsyncDeflationInterval=0",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Dio.netty.leakDetection.level=disabled",
-            "-Dio.netty.allocator.type=pooled",
-            "-Dio.netty.allocator.maxOrder=6",
-            "-Dio.netty.jfr.enabled=false",
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow");
+            "-XX:AsyncDeflationInterval=0");
 
-    /** A JVM for another operating system rejects these. */
-    private static final List<String> LINUX_OPTIONS =
-            System.getProperty("os.name").equals("Linux") ? List.of("-XX:+UseTransparentHugePages") : List.of();
+    private static final List<String> INSTALLED_OPTIONS = (System.getProperty("os.name")
+                            .equals("Linux")
+                    ? Stream.of("node.options", "node-linux.options")
+                    : Stream.of("node.options"))
+            .flatMap(NodeJvm::readOptions)
+            .toList();
+
+    /** Reads a file of bin/, which the build copies into this module. */
+    private static Stream<String> readOptions(String fileName) {
+        try (InputStream input = requireNonNull(NodeJvm.class.getResourceAsStream("/" + fileName))) {
+            return new String(input.readAllBytes(), UTF_8).lines().filter(line -> line.startsWith("-"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     public NodeJvm withOptions(String... options) {
         return new NodeJvm(
@@ -86,7 +66,7 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
 
     public List<String> listOptions() {
         String classPath = listClassPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
-        return Stream.of(DEFAULT_OPTIONS, LINUX_OPTIONS, extraOptions, List.of("-cp", classPath))
+        return Stream.of(INSTALLED_OPTIONS, extraOptions, List.of("-cp", classPath))
                 .flatMap(List::stream)
                 .toList();
     }

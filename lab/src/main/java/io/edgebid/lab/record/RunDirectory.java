@@ -1,17 +1,17 @@
 package io.edgebid.lab.record;
 
-import static io.edgebid.node.record.RecordFiles.EXECUTIONS_DIRECTORY;
-import static io.edgebid.node.record.RecordFiles.MESSAGES_DIRECTORY;
-import static io.edgebid.node.record.RecordFiles.REPLICAS_DIRECTORY;
+import static io.edgebid.lab.recorder.RecordFiles.EXECUTIONS_DIRECTORY;
+import static io.edgebid.lab.recorder.RecordFiles.MESSAGES_DIRECTORY;
+import static io.edgebid.lab.recorder.RecordFiles.REPLICAS_DIRECTORY;
 
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
+import io.edgebid.lab.recorder.ExecutionLine;
+import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.recorder.MessageCountLine;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.Scenario;
-import io.edgebid.node.record.ExecutionLine;
-import io.edgebid.node.record.LedgerLine;
-import io.edgebid.node.record.MessageCountLine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.edgebid.lab.record;
 
+import io.edgebid.lab.recorder.ExecutionLine;
+import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.recorder.MessageCountLine;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.Scenario;
-import io.edgebid.node.record.ExecutionLine;
-import io.edgebid.node.record.LedgerLine;
-import io.edgebid.node.record.MessageCountLine;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

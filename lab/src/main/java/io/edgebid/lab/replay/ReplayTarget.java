@@ -2,8 +2,8 @@ package io.edgebid.lab.replay;
 
 import io.edgebid.api.TaskStatus;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
-import io.edgebid.node.emulation.LinkFaults;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;

@@ -2,8 +2,8 @@ package io.edgebid.lab.report;
 
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 
 /**

@@ -11,9 +11,9 @@ import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.emulation.Link;
+import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.scenario.City.CityLink;
-import io.edgebid.node.emulation.Link;
-import io.edgebid.node.emulation.LinkFaults;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

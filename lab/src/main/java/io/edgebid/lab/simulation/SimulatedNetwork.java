@@ -1,8 +1,8 @@
 package io.edgebid.lab.simulation;
 
 import io.edgebid.core.model.NodeId;
-import io.edgebid.node.emulation.LinkFaults;
-import io.edgebid.node.emulation.LinkModel;
+import io.edgebid.lab.emulation.LinkFaults;
+import io.edgebid.lab.emulation.LinkModel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;

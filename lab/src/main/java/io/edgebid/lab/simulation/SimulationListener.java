@@ -1,9 +1,9 @@
 package io.edgebid.lab.simulation;
 
 import io.edgebid.core.model.NodeId;
-import io.edgebid.node.record.ExecutionLine;
-import io.edgebid.node.record.LedgerLine;
-import io.edgebid.node.storage.MemoryDisk;
+import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.lab.recorder.ExecutionLine;
+import io.edgebid.lab.recorder.LedgerLine;
 import java.util.function.Supplier;
 
 /** Observes a {@link SimulatedCity}. */

@@ -5,6 +5,8 @@ import static io.edgebid.lab.record.RecordBuilder.createRefused;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
@@ -12,8 +14,6 @@ import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
-import io.edgebid.node.record.ExecutionLine.Reason;
-import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

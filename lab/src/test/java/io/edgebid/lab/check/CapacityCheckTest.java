@@ -5,7 +5,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Resources;
 import io.edgebid.lab.record.RecordBuilder;
-import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

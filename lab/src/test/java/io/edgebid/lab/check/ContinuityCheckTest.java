@@ -4,7 +4,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.SitePolicy.OnOriginUnreachable;
-import io.edgebid.node.record.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

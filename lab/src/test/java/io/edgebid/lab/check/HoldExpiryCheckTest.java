@@ -4,8 +4,8 @@ import static io.edgebid.lab.record.RecordBuilder.createRefused;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RecordBuilder;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

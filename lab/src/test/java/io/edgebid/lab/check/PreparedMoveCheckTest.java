@@ -4,10 +4,10 @@ import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
-import io.edgebid.node.record.ExecutionLine.Reason;
-import io.edgebid.node.record.LedgerLine.Cause;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

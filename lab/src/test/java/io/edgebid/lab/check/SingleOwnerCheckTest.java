@@ -4,11 +4,11 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;

@@ -28,7 +28,7 @@ class ClusterSetupTest {
     private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4");
 
     private final ClusterLauncher launcher = new ClusterLauncher(
-            _ -> {
+            (_, _) -> {
                 throw new AssertionError("no node must start");
             },
             _ -> {});
@@ -88,7 +88,7 @@ class ClusterSetupTest {
             int apiPort = server.getAddress().getPort();
             new HostLayout(HOSTS, null, apiPort - 1, apiPort).writeDirectories(createSpec(1, 3), directory);
             ClusterLauncher failingLauncher =
-                    new ClusterLauncher(_ -> new NodeJvm(FailingNode.class.getName(), List.of()), _ -> {});
+                    new ClusterLauncher((_, _) -> new NodeJvm(FailingNode.class.getName(), List.of()), _ -> {});
 
             assertThatIllegalStateException()
                     .isThrownBy(() -> failingLauncher.startStoppedNodes(directory.resolve("hosts", HOSTS.getFirst())))

@@ -1,7 +1,6 @@
 package io.edgebid.lab.protocol;
 
 import io.edgebid.core.negotiation.NegotiationPolicy;
-import io.edgebid.core.negotiation.NegotiationPolicy.Addressing;
 
 /** The two forms of the handover, as policies that do not depend on the default one. */
 enum HandoverForm {
@@ -20,6 +19,6 @@ enum HandoverForm {
     }
 
     NegotiationPolicy createPolicy(int bidderCount, boolean bidRevision) {
-        return new NegotiationPolicy(Addressing.SPLIT, bidderCount, bidderCount, reservePrice, 0, bidRevision);
+        return new NegotiationPolicy(null, bidderCount, bidderCount, reservePrice, 0, bidRevision);
     }
 }

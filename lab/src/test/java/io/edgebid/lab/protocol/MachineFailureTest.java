@@ -5,9 +5,9 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.dashboard.view.Activity.Statistics;
 import io.edgebid.lab.record.RecordBuilder;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
-import io.edgebid.node.record.ExecutionLine.Reason;
 import org.junit.jupiter.api.Test;
 
 class HtmlReportTest {

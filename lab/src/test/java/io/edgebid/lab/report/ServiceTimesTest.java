@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.json.Json;
 import io.edgebid.lab.record.RecordBuilder;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
-import io.edgebid.node.record.ExecutionLine.Reason;
-import io.edgebid.node.record.LedgerLine.Cause;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The fields of a {@link NegotiationPolicy} to change; null keeps a field. */
 public record NegotiationOverrides(
-        @Nullable Addressing addressing,
+        @Nullable AddressingName addressing,
         @Nullable Integer burstBidderCount,
         @Nullable Integer quietBidderCount,
         @Nullable Double reservePrice,
@@ -28,9 +28,18 @@ public record NegotiationOverrides(
         ApiLimits.checkDecimalRange("steering", steering, 0, MAX_STEERING);
     }
 
-    public NegotiationPolicy applyTo(NegotiationPolicy policy) {
+    /** All but {@code SPLIT} name a baseline, which the laboratory implements. */
+    public enum AddressingName {
+        SPLIT,
+        ALL,
+        NEAREST_8
+    }
+
+    /** Returns the default policy with these changes. {@code baseline} implements {@link #addressing}. */
+    public NegotiationPolicy toPolicy(@Nullable Addressing baseline) {
+        NegotiationPolicy policy = NegotiationPolicy.DEFAULT;
         return new NegotiationPolicy(
-                requireNonNullElse(addressing, policy.addressing()),
+                baseline,
                 requireNonNullElse(burstBidderCount, policy.burstBidderCount()),
                 requireNonNullElse(quietBidderCount, policy.quietBidderCount()),
                 requireNonNullElse(reservePrice, policy.reservePrice()),

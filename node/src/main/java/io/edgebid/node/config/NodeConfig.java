@@ -1,6 +1,7 @@
 package io.edgebid.node.config;
 
 import io.edgebid.api.json.VersionedFiles;
+import io.edgebid.node.config.NegotiationOverrides.AddressingName;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,14 @@ public record NodeConfig(
 
     public static NodeConfig read(Path file) {
         return VersionedFiles.read(file, NodeConfig.class, VERSION);
+    }
+
+    /** Returns whether a key is set that only the laboratory's plugin implements. */
+    public boolean requiresPlugin() {
+        AddressingName addressing = negotiation == null ? null : negotiation.addressing();
+        return recordDirectory != null
+                || emulation != null
+                || (addressing != null && addressing != AddressingName.SPLIT);
     }
 
     /** Returns this configuration with the models that {@code edited} adds, if its {@code process_executor} differs in no other way. */

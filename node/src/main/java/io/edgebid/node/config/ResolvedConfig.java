@@ -74,7 +74,7 @@ public record ResolvedConfig(
         String apiAddress = requireNonNullElse(config.apiListenAddress(), NodeConfig.DEFAULT_API_LISTEN_ADDRESS);
         NegotiationOverrides overrides = config.negotiation();
         NegotiationPolicy policy =
-                overrides == null ? NegotiationPolicy.DEFAULT : overrides.applyTo(NegotiationPolicy.DEFAULT);
+                overrides == null ? NegotiationPolicy.DEFAULT : overrides.toPolicy(/* baseline= */ null);
         return attributeErrors(
                 file,
                 () -> new ResolvedConfig(

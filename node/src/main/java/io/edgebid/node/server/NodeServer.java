@@ -5,26 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.worker.TaskExecutor;
-import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ResolvedConfig;
 import io.edgebid.node.config.ShutdownTimeouts;
 import io.edgebid.node.config.UnitFile;
-import io.edgebid.node.emulation.EmulationFiles;
-import io.edgebid.node.emulation.LinkEmulator;
-import io.edgebid.node.emulation.LinkFaults;
 import io.edgebid.node.executor.ProcessExecutor;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.metrics.NodeMetrics;
-import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
-import io.edgebid.node.record.ClockReading;
-import io.edgebid.node.record.RecordFiles;
-import io.edgebid.node.record.RunRecorder;
-import io.edgebid.node.record.UnixClock;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeService;
+import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.node.transport.SystemdNotifier;
@@ -41,7 +33,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -61,6 +52,8 @@ public final class NodeServer {
     private final NettyEventLoop loop;
     private final NettyEventLoop apiLoop;
 
+    private final NodePlugin plugin;
+    private final NodeSettings settings;
     private final Transport transport;
 
     private final DataDirectory dataDirectory;
@@ -82,8 +75,15 @@ public final class NodeServer {
         loop = new NettyEventLoop(fatalErrorHandler);
         apiLoop = new NettyEventLoop("api-loop", fatalErrorHandler);
         systemd = new SystemdNotifier(loop, System.getenv());
+        plugin = NodePlugin.load(config, loop);
+        settings = plugin.overrideSettings(config.settings());
         transport = new Transport(
-                id, config.peers(), loop, loaded.tls(), createEmulator(), new RateLimitedLog(loop, LOG::warn));
+                id,
+                config.peers(),
+                loop,
+                loaded.tls(),
+                plugin.createInterceptor(),
+                new RateLimitedLog(loop, LOG::warn));
         transport.acceptAppendedNodes(config.settings().directory());
         Channel peerListener = transport.bindListener(config.peerListenAddress(), (_, _, _) -> {});
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
@@ -107,7 +107,6 @@ public final class NodeServer {
                 new RecoverableErrorLog(loop));
         DiskWarmUp.exerciseLog(platform.disk());
         transport.restoreAddresses(platform.disk());
-        UnixClock clock = UnixClock.calibrate(loop::nanoTime);
         TaskExecutor executor = createExecutor();
         reloader = new ConfigReloader(
                 config,
@@ -115,7 +114,7 @@ public final class NodeServer {
                 dataDirectory,
                 executor instanceof ProcessExecutor processes ? processes : null,
                 reloaded -> loop.execute(() -> applyConfig(reloaded)));
-        node = new Node(config.settings(), platform, executor, createObserver(clock));
+        node = new Node(settings, platform, executor, plugin.createObserver());
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
         bridge = new ServiceBridge(service, loop, apiLoop);
         ApiServer.Tls apiTls = new ApiServer.Tls(
@@ -130,7 +129,7 @@ public final class NodeServer {
                         "/v1/node",
                         (_, responder) -> bridge.readNode(this::describeNode, responder::sendJson));
         NodeMetrics.addRoute(apiServer, bridge, id, node, transport, this::describeNode);
-        addBenchmarkRoutes(clock);
+        plugin.addRoutes(apiServer, bridge, transport);
     }
 
     public List<String> listRoutes() {
@@ -138,8 +137,7 @@ public final class NodeServer {
     }
 
     public void start() {
-        var _ = ProtocolWarmUp.exerciseProtocol(
-                config.settings().policy(), config.declared().recordDirectory() != null);
+        var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin);
         Runtime runtime = Runtime.getRuntime();
         new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                 .start();
@@ -247,44 +245,5 @@ public final class NodeServer {
                 .map(config::resolvePath)
                 .toList();
         return new ProcessExecutor(processes, config.resolvePath(""), privatePaths, host, loop);
-    }
-
-    private @Nullable LinkEmulator createEmulator() throws IOException {
-        NodeConfig.Emulation emulation = config.declared().emulation();
-        if (emulation == null) {
-            return null;
-        }
-        EmulationFiles files = new EmulationFiles(config.resolvePath(emulation.directory()));
-        return new LinkEmulator(id, loop, files, emulation.sharedClock());
-    }
-
-    private NodeObserver createObserver(UnixClock clock) throws IOException {
-        String directory = config.declared().recordDirectory();
-        if (directory == null) {
-            return new NodeObserver() {};
-        }
-        RecordFiles files = new RecordFiles(config.resolvePath(directory), id, clock.toUnixMicros(loop.nanoTime()));
-        return new RunRecorder(id.site(), loop, clock::toUnixMicros, files);
-    }
-
-    private void addBenchmarkRoutes(UnixClock clock) {
-        NodeConfig.Emulation emulation = config.declared().emulation();
-        if (emulation != null) {
-            Path directory = config.resolvePath(emulation.directory());
-            apiServer.addPostRoute("/v1/emulation", LinkFaults.class, faults -> {
-                EmulationFiles.publishFaults(directory, faults);
-                return faults;
-            });
-        }
-        if (emulation != null || config.declared().recordDirectory() != null) {
-            apiServer.addPostRoute(
-                    "/v1/clock", ClockReading.class, _ -> new ClockReading(clock.toUnixMicros(loop.nanoTime())));
-            apiServer
-                    .getRouter()
-                    .addRoute(
-                            HttpMethod.POST,
-                            "/v1/connections",
-                            (_, responder) -> bridge.readNode(transport::getConnectionStatus, responder::sendJson));
-        }
     }
 }

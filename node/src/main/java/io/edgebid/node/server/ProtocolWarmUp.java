@@ -19,13 +19,9 @@ import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.platform.Network;
-import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
-import io.edgebid.node.record.RecordFiles;
-import io.edgebid.node.record.RunRecorder;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
-import io.edgebid.node.storage.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -57,11 +53,11 @@ final class ProtocolWarmUp implements EventLoop {
 
     private ProtocolWarmUp() {}
 
-    /** Returns the number of placements made. {@code recorded} says whether the node will write a run record. */
-    static int exerciseProtocol(NegotiationPolicy policy, boolean recorded) {
+    /** Returns the number of placements made. */
+    static int exerciseProtocol(NegotiationPolicy policy, NodePlugin plugin) {
         ProtocolWarmUp city = new ProtocolWarmUp();
         try (var _ = MDC.putCloseable(NodeServer.WARM_UP_LOG_KEY, "true")) {
-            city.startNodes(policy, recorded);
+            city.startNodes(policy, plugin);
         }
         JitWarmUp.repeatRounds(city::runRound);
         return city.placedCount;
@@ -116,13 +112,17 @@ final class ProtocolWarmUp implements EventLoop {
         events.schedule(delayNanos, task);
     }
 
-    private void startNodes(NegotiationPolicy policy, boolean recorded) {
+    private void startNodes(NegotiationPolicy policy, NodePlugin plugin) {
         Directory directory = new Directory(SITES);
         for (Site site : directory.getSites()) {
             for (int index : site.listNodes()) {
                 NodeId id = new NodeId(site.id(), index);
                 Platform platform = new Platform(
-                        this, new MemoryNetwork(id), new MemoryDisk(), new SplittableRandom(nodes.size()), error -> {
+                        this,
+                        new MemoryNetwork(id),
+                        new DiscardingDisk(),
+                        new SplittableRandom(nodes.size()),
+                        error -> {
                             throw new IllegalStateException("the protocol warm-up failed", error);
                         });
                 nodes.put(
@@ -131,9 +131,7 @@ final class ProtocolWarmUp implements EventLoop {
                                 new NodeSettings(id, directory, policy),
                                 platform,
                                 new SimulatedExecutor(this),
-                                recorded
-                                        ? new RunRecorder(site.id(), this, Timing::toMicros, new RecordFiles())
-                                        : new NodeObserver() {}));
+                                plugin.createWarmUpObserver(site.id(), this)));
             }
         }
         nodes.values().forEach(Node::start);

@@ -8,7 +8,6 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.config.PeerEntry;
-import io.edgebid.node.emulation.LinkEmulator;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.Network;
@@ -53,7 +52,7 @@ public final class Transport implements Network {
 
     private final NettyEventLoop loop;
 
-    private final @Nullable LinkEmulator emulator;
+    private final LinkInterceptor interceptor;
     private final Consumer<String> warningLog;
     private final DialScheduler dialScheduler;
     private final DialScheduler blobDialScheduler;
@@ -74,9 +73,9 @@ public final class Transport implements Network {
             Map<NodeId, PeerEntry> entries,
             NettyEventLoop loop,
             PeerTls tls,
-            @Nullable LinkEmulator emulator,
+            LinkInterceptor interceptor,
             Consumer<String> warningLog) {
-        this(self, entries, loop, tls, emulator, warningLog, InetAddress::getByName);
+        this(self, entries, loop, tls, interceptor, warningLog, InetAddress::getByName);
     }
 
     Transport(
@@ -84,14 +83,14 @@ public final class Transport implements Network {
             Map<NodeId, PeerEntry> entries,
             NettyEventLoop loop,
             PeerTls tls,
-            @Nullable LinkEmulator emulator,
+            LinkInterceptor interceptor,
             Consumer<String> warningLog,
             AddressCache.Resolver resolver) {
         this.self = self;
         this.entries = entries;
         this.loop = loop;
         this.tls = tls;
-        this.emulator = emulator;
+        this.interceptor = interceptor;
         this.warningLog = warningLog;
         dialScheduler = new DialScheduler(loop, this::dialPeer);
         blobDialScheduler = new DialScheduler(loop, this::dialPeer);
@@ -144,7 +143,7 @@ public final class Transport implements Network {
         } else if (frame.getSerializedSize() > FrameLimits.MAX_FRAME_BYTES) {
             logWarning("dropped a " + frame.getBodyCase() + " frame to " + destination + ": it must be at most "
                     + FrameLimits.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
-        } else if (emulator == null || emulator.canSend(destination)) {
+        } else if (interceptor.canSend(destination)) {
             queueFrame(peer, frame, hasSharedClock() ? System.nanoTime() : -loop.nanoTime());
         }
     }
@@ -222,13 +221,8 @@ public final class Transport implements Network {
     void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received, long socketNanos) {
         // When it would have arrived if the sender had written it at once.
         long arrivalNanos = socketNanos - Timing.subtractDrift(received.getQueueingNanos());
-        loop.runTask(() -> {
-            if (emulator == null) {
-                receiver.receive(sender, received.frame(), arrivalNanos);
-            } else {
-                emulator.deliverFrame(sender, received.frame(), received.sentNanos(), arrivalNanos, receiver);
-            }
-        });
+        loop.runTask(
+                () -> interceptor.deliverFrame(sender, received.frame(), received.sentNanos(), arrivalNanos, receiver));
     }
 
     TlsStream.Buffers getBuffers() {
@@ -240,7 +234,7 @@ public final class Transport implements Network {
     }
 
     boolean hasSharedClock() {
-        return emulator != null && emulator.hasSharedClock();
+        return interceptor.hasSharedClock();
     }
 
     void onHandshakeEnded(Connection connection) {

@@ -5,7 +5,7 @@ import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.edgebid.node.storage.MemoryDisk;
+import io.edgebid.lab.disk.MemoryDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;

@@ -2,10 +2,10 @@ package io.edgebid.node.replication;
 
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.Platform;
-import io.edgebid.node.storage.MemoryDisk;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Frame;
-import io.edgebid.node.storage.MemoryDisk;
+import io.edgebid.lab.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

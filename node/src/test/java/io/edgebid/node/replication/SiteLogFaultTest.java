@@ -4,7 +4,7 @@ import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Site;
-import io.edgebid.node.storage.MemoryDisk;
+import io.edgebid.lab.disk.MemoryDisk;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;

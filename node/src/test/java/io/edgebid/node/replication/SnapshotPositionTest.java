@@ -3,9 +3,9 @@ package io.edgebid.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.proto.RaftPacket;
 import io.edgebid.node.proto.ReplicationMessage;
-import io.edgebid.node.storage.MemoryDisk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,8 @@ package io.edgebid.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
-import io.edgebid.node.storage.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
 import java.nio.file.Path;

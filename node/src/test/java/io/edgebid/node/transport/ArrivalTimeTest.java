@@ -5,8 +5,8 @@ import static io.edgebid.node.transport.TestFrames.createEnvelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
-import io.edgebid.node.emulation.EmulationFiles;
-import io.edgebid.node.emulation.Link;
+import io.edgebid.lab.emulation.EmulationFiles;
+import io.edgebid.lab.emulation.Link;
 import io.edgebid.node.transport.TestNetwork.TestNode;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
-import io.edgebid.node.emulation.EmulationFiles;
-import io.edgebid.node.emulation.Link;
-import io.edgebid.node.emulation.LinkFaults;
+import io.edgebid.lab.emulation.EmulationFiles;
+import io.edgebid.lab.emulation.Link;
+import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.node.transport.TestNetwork.TestNode;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static io.edgebid.node.transport.TestNetwork.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.config.PeerEntry;
-import io.edgebid.node.storage.MemoryDisk;
 import io.edgebid.node.transport.TestNetwork.TestNode;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.lab.emulation.EmulationFiles;
+import io.edgebid.lab.emulation.LinkEmulator;
 import io.edgebid.node.config.PeerEntry;
-import io.edgebid.node.emulation.EmulationFiles;
-import io.edgebid.node.emulation.LinkEmulator;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.tls.CertificateAuthority;
 import io.edgebid.node.tls.PeerTls;
@@ -120,7 +120,8 @@ final class TestNetwork implements AutoCloseable {
             Path credentials = issueCredentials(AUTHORITY, id);
             tls = PeerTls.load(
                     id, directory.resolve("authority"), credentials.resolve("certificate"), credentials.resolve("key"));
-            LinkEmulator emulator = emulation == null ? null : new LinkEmulator(id, loop, emulation, sharedClock);
+            LinkInterceptor emulator =
+                    emulation == null ? LinkInterceptor.NONE : new LinkEmulator(id, loop, emulation, sharedClock);
             transport =
                     new Transport(id, entries, loop, tls, emulator, warnings::add, host -> resolver.resolveHost(host));
             int port = entries.containsKey(id) ? entries.get(id).address().getPort() : 0;

@@ -2,10 +2,10 @@ package io.edgebid.lab.scenario.generator;
 
 import io.edgebid.api.TaskKind;
 import io.edgebid.core.model.Resources;
+import io.edgebid.lab.emulation.LinkModel;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.scenario.generator.GeneratorSettings.TaskSizes;
-import io.edgebid.node.emulation.LinkModel;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -5,11 +5,11 @@ import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WorkerCommand;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.proto.PeerStatus;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.ReplicationMessage;
-import io.edgebid.node.storage.MemoryDisk;
 import java.util.List;
 
 /** A kind of send or disk operation, just before or after which a fault can be applied. */

@@ -3,8 +3,8 @@ package io.edgebid.lab.simulation.random;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
+import io.edgebid.lab.recorder.ExecutionLine;
 import io.edgebid.lab.simulation.SimulationListener;
-import io.edgebid.node.record.ExecutionLine;
 import java.util.HashMap;
 import java.util.Map;
 

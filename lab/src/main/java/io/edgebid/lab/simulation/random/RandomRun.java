@@ -5,8 +5,8 @@ import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
-import io.edgebid.core.negotiation.NegotiationPolicy.Addressing;
 import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.plugin.Baseline;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.replay.ReplayTiming;
@@ -18,6 +18,7 @@ import io.edgebid.lab.simulation.MessageTrace;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
+import io.edgebid.node.config.NegotiationOverrides.AddressingName;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.replication.SnapshotInterval;
 import java.io.PrintWriter;
@@ -215,7 +216,9 @@ public record RandomRun(
 
     private static SimulationSettings drawSettings(RandomGenerator random) {
         NegotiationPolicy policy = new NegotiationPolicy(
-                random.nextInt(4) == 0 ? drawElement(random, List.of(Addressing.values())) : Addressing.SPLIT,
+                random.nextInt(4) == 0
+                        ? Baseline.findByName(drawElement(random, List.of(AddressingName.values())))
+                        : null,
                 random.nextInt(1, 3),
                 random.nextInt(1, 4),
                 drawElement(random, List.of(-1.0, -1.0, 0.5, 2.0)),

@@ -6,11 +6,11 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.DueMoves;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.recorder.ExecutionLine;
+import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulationListener;
 import io.edgebid.node.platform.EventQueue;
-import io.edgebid.node.record.ExecutionLine;
-import io.edgebid.node.record.LedgerLine;
 import java.util.List;
 
 /** Once requests and faults have ended, requires that the sites make the moves that are due, and then stop moving. */

@@ -39,7 +39,7 @@ final class FuzzWorkload {
         }
         if (random.nextBoolean()) {
             // Without a reserve price, every placement needs an award.
-            builder.setPolicy(new NegotiationPolicy(NegotiationPolicy.Addressing.SPLIT, 1, 2, -1, 8, true));
+            builder.setPolicy(new NegotiationPolicy(null, 1, 2, -1, 8, true));
         }
         city = builder.startCity();
         Fault crash = new Fault(Fault.NEVER, Timing.fromMillis(100));

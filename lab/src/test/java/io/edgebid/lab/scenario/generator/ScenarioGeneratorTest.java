@@ -3,11 +3,11 @@ package io.edgebid.lab.scenario.generator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgebid.lab.emulation.LinkModel;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import io.edgebid.node.emulation.LinkModel;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;

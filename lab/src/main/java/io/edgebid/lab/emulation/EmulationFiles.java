@@ -1,0 +1,76 @@
+package io.edgebid.lab.emulation;
+
+import io.edgebid.api.json.JsonFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The directory through which all nodes of one host learn the links and the current faults.
+ *
+ * <p>Each node maps the revision file into memory and compares it before every frame. A change therefore needs no
+ * message, and is in force as soon as it is published, even for a node that is paused or starts later.
+ */
+public final class EmulationFiles {
+    private static final String LINKS_FILE = "links.json";
+    private static final String FAULTS_FILE = "faults.json";
+    private static final String REVISION_FILE = "revision";
+
+    private final Path directory;
+    private final LinkModel model;
+    private final ByteBuffer mappedRevision;
+    private long loadedRevision;
+
+    /** Opens a directory that {@link #create} has filled. */
+    public EmulationFiles(Path directory) throws IOException {
+        this.directory = directory;
+        model = new LinkModel(List.of(JsonFiles.read(directory.resolve(LINKS_FILE), Link[].class)));
+        try (FileChannel file = FileChannel.open(directory.resolve(REVISION_FILE))) {
+            mappedRevision = file.map(FileChannel.MapMode.READ_ONLY, 0, Long.BYTES);
+        }
+        getCurrentModel();
+    }
+
+    public static void create(Path directory, List<Link> links) {
+        JsonFiles.write(directory.resolve(LINKS_FILE), links);
+        publishFaults(directory, LinkFaults.NONE);
+    }
+
+    /** Replaces the faults for every node that uses {@code directory}. */
+    public static void publishFaults(Path directory, LinkFaults faults) {
+        // Random, so that concurrent publishers need no lock to produce a revision that no node has loaded.
+        long revision = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        Path temporaryFile = directory.resolve(FAULTS_FILE + "." + revision);
+        JsonFiles.write(temporaryFile, faults);
+        try {
+            Files.move(temporaryFile, directory.resolve(FAULTS_FILE), StandardCopyOption.ATOMIC_MOVE);
+            // Overwritten without truncation, which would invalidate the nodes' mappings.
+            Files.write(
+                    directory.resolve(REVISION_FILE),
+                    ByteBuffer.allocate(Long.BYTES).putLong(revision).array(),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot publish link faults in " + directory + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the model with the faults last published. */
+    LinkModel getCurrentModel() {
+        long revision = mappedRevision.getLong(0);
+        VarHandle.acquireFence();
+        if (revision != loadedRevision) {
+            loadedRevision = revision;
+            model.setFaults(JsonFiles.read(directory.resolve(FAULTS_FILE), LinkFaults.class));
+        }
+        return model;
+    }
+}

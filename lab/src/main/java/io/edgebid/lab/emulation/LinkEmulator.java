@@ -1,0 +1,73 @@
+package io.edgebid.lab.emulation;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.FrameReceiver;
+import io.edgebid.node.transport.LinkInterceptor;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** Applies a {@link LinkModel} to one real node: drops frames at both ends of a cut, and delays them at the receiver. */
+public final class LinkEmulator implements LinkInterceptor {
+    /** Per sender; further frames are dropped. */
+    private static final int MAX_DELAYED_FRAME_COUNT = 4096;
+
+    private final NodeId self;
+    private final EventLoop loop;
+    private final EmulationFiles files;
+    private final boolean sharedClock;
+    private final RandomGenerator random = new SplittableRandom();
+    private final Map<NodeId, Deque<DelayedFrame>> delayedFramesBySender = new HashMap<>();
+
+    public LinkEmulator(NodeId self, EventLoop loop, EmulationFiles files, boolean sharedClock) {
+        this.self = self;
+        this.loop = loop;
+        this.files = files;
+        this.sharedClock = sharedClock;
+    }
+
+    /** The sender checks too: a paused receiver would otherwise find the frames in its socket after the cut ends. */
+    @Override
+    public boolean canSend(NodeId destination) {
+        return !files.getCurrentModel().isDropped(self, destination);
+    }
+
+    @Override
+    public boolean hasSharedClock() {
+        return sharedClock;
+    }
+
+    @Override
+    public void deliverFrame(NodeId sender, Frame frame, long sentNanos, long arrivalNanos, FrameReceiver receiver) {
+        LinkModel model = files.getCurrentModel();
+        if (model.isCut(sender, self)) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        long clockOffsetNanos = loop.nanoTime() - nowNanos;
+        // Counting from the send time keeps the real transit and wake-up out of the emulated delay.
+        long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : arrivalNanos - clockOffsetNanos;
+        long dueNanos = startNanos + model.drawDelayNanos(self.site(), sender.site(), random);
+        Deque<DelayedFrame> queue = delayedFramesBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+        if (queue.isEmpty() && dueNanos <= nowNanos) {
+            receiver.receive(sender, frame, dueNanos + clockOffsetNanos);
+        } else if (queue.size() < MAX_DELAYED_FRAME_COUNT) {
+            if (!queue.isEmpty()) {
+                dueNanos = Math.max(dueNanos, queue.getLast().dueNanos());
+            }
+            queue.add(new DelayedFrame(frame, dueNanos));
+            // Timers with nearly equal deadlines may fire in either order, so each takes the oldest frame.
+            loop.schedule(dueNanos - nowNanos, () -> {
+                DelayedFrame oldest = queue.remove();
+                receiver.receive(sender, oldest.frame(), oldest.dueNanos() + clockOffsetNanos);
+            });
+        }
+    }
+
+    private record DelayedFrame(Frame frame, long dueNanos) {}
+}

@@ -1,0 +1,104 @@
+package io.edgebid.lab.plugin;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.emulation.EmulationFiles;
+import io.edgebid.lab.emulation.LinkEmulator;
+import io.edgebid.lab.emulation.LinkFaults;
+import io.edgebid.lab.recorder.ClockReading;
+import io.edgebid.lab.recorder.RecordFiles;
+import io.edgebid.lab.recorder.RunRecorder;
+import io.edgebid.lab.recorder.UnixClock;
+import io.edgebid.node.config.NegotiationOverrides;
+import io.edgebid.node.config.NodeConfig;
+import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.http.ApiServer;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.NodeObserver;
+import io.edgebid.node.runtime.NodeService;
+import io.edgebid.node.runtime.NodeSettings;
+import io.edgebid.node.server.NodePlugin;
+import io.edgebid.node.transport.LinkInterceptor;
+import io.edgebid.node.transport.Transport;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Implements the keys {@code emulation}, {@code record_directory} and {@code negotiation.addressing} of a node's configuration. */
+public final class BenchmarkPlugin implements NodePlugin {
+    private final ResolvedConfig config;
+    private final NodeId id;
+    private final EventLoop loop;
+    private final UnixClock clock;
+
+    /** Registered in META-INF/services. */
+    public static final class Provider implements NodePlugin.Factory {
+        @Override
+        public NodePlugin createPlugin(ResolvedConfig config, EventLoop loop) {
+            return new BenchmarkPlugin(config, loop);
+        }
+    }
+
+    private BenchmarkPlugin(ResolvedConfig config, EventLoop loop) {
+        this.config = config;
+        this.loop = loop;
+        id = config.settings().id();
+        clock = UnixClock.calibrate(loop::nanoTime);
+    }
+
+    @Override
+    public NodeSettings overrideSettings(NodeSettings settings) {
+        NegotiationOverrides overrides = config.declared().negotiation();
+        return overrides == null
+                ? settings
+                : new NodeSettings(
+                        id, settings.directory(), Baseline.createPolicy(overrides), settings.snapshotInterval());
+    }
+
+    @Override
+    public LinkInterceptor createInterceptor() throws IOException {
+        NodeConfig.Emulation emulation = config.declared().emulation();
+        if (emulation == null) {
+            return LinkInterceptor.NONE;
+        }
+        EmulationFiles files = new EmulationFiles(config.resolvePath(emulation.directory()));
+        return new LinkEmulator(id, loop, files, emulation.sharedClock());
+    }
+
+    @Override
+    public NodeObserver createObserver() throws IOException {
+        String directory = config.declared().recordDirectory();
+        if (directory == null) {
+            return NodePlugin.super.createObserver();
+        }
+        RecordFiles files = new RecordFiles(config.resolvePath(directory), id, readUnixMicros());
+        return new RunRecorder(id.site(), loop, clock::toUnixMicros, files);
+    }
+
+    @Override
+    public NodeObserver createWarmUpObserver(String site, EventLoop warmUpLoop) {
+        return new RunRecorder(site, warmUpLoop, Timing::toMicros, new RecordFiles());
+    }
+
+    @Override
+    public void addRoutes(ApiServer server, NodeService service, Transport transport) {
+        NodeConfig.Emulation emulation = config.declared().emulation();
+        if (emulation != null) {
+            Path directory = config.resolvePath(emulation.directory());
+            server.addPostRoute("/v1/emulation", LinkFaults.class, faults -> {
+                EmulationFiles.publishFaults(directory, faults);
+                return faults;
+            });
+        }
+        server.addPostRoute("/v1/clock", ClockReading.class, _ -> new ClockReading(readUnixMicros()));
+        server.getRouter()
+                .addRoute(
+                        HttpMethod.POST,
+                        "/v1/connections",
+                        (_, responder) -> service.readNode(transport::getConnectionStatus, responder::sendJson));
+    }
+
+    private long readUnixMicros() {
+        return clock.toUnixMicros(loop.nanoTime());
+    }
+}

@@ -1,0 +1,62 @@
+package io.edgebid.lab.recorder;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of an execution file. A step has only its time. The other events of an execution have {@code task} and
+ * {@code origin}; a start adds its location and token, and a stop its {@code reason}. The events of a model have {@code
+ * site}, {@code machine}, {@code model} and {@code memoryMib}.
+ */
+public record ExecutionLine(
+        long timeUs,
+        Event event,
+        @Nullable String task,
+        @Nullable String origin,
+        @Nullable String site,
+        @Nullable Integer machine,
+        @Nullable Long fencingToken,
+        @Nullable Reason reason,
+        @Nullable String model,
+        @Nullable Long memoryMib) {
+    /** Creates a line that concerns no model. */
+    public ExecutionLine(
+            long timeUs,
+            Event event,
+            @Nullable String task,
+            @Nullable String origin,
+            @Nullable String site,
+            @Nullable Integer machine,
+            @Nullable Long fencingToken,
+            @Nullable Reason reason) {
+        this(timeUs, event, task, origin, site, machine, fencingToken, reason, null, null);
+    }
+
+    public static ExecutionLine ofModel(
+            long timeUs, Event event, String site, int machine, String model, long memoryMib) {
+        return new ExecutionLine(timeUs, event, null, null, site, machine, null, null, model, memoryMib);
+    }
+
+    /** {@code STEP} means that every task started and not stopped in this file did work. */
+    public enum Event {
+        START,
+        READY,
+        STEP,
+        STOP,
+        MODEL_LOADING,
+        MODEL_LOADED,
+        MODEL_UNLOADED;
+
+        public boolean isModelEvent() {
+            return this == MODEL_LOADING || this == MODEL_LOADED || this == MODEL_UNLOADED;
+        }
+    }
+
+    /** Why an execution stopped. */
+    public enum Reason {
+        SUSPENDED,
+        COMPLETED,
+        CANCELLED,
+        SHUTDOWN,
+        LEASE_EXPIRED
+    }
+}

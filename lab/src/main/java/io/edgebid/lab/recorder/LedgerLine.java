@@ -1,0 +1,52 @@
+package io.edgebid.lab.recorder;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.proto.MoveCause;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link CapacityChange}, with the time at which a replica applied it.
+ *
+ * @param id the reservation, as a string because 64 bits do not fit a JSON number
+ * @param machine null for forwarding uplink
+ * @param devices null unless the machine lists its devices and the task has slots
+ */
+public record LedgerLine(
+        long timeUs,
+        long logIndex,
+        CapacityChange.Kind event,
+        String id,
+        String task,
+        @Nullable String origin,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Integer machine,
+        long acceleratorSlots,
+        long memoryMib,
+        long uplinkMbps,
+        @Nullable Cause cause,
+        @Nullable List<String> devices) {
+    public List<String> listDevices() {
+        return devices == null ? List.of() : devices;
+    }
+
+    /** Why the task got this reservation. The constants are those of {@link MoveCause}. */
+    public enum Cause {
+        SUBMISSION,
+        OFFLOAD,
+        RECALL,
+        WATERMARK,
+        MAKE_ROOM,
+        RETURN,
+        DRAIN,
+        LATENCY,
+        RECOVERY,
+        FAILURE,
+        UPDATE,
+        UNSPECIFIED;
+
+        static Cause of(MoveCause cause) {
+            return valueOf(cause.name().substring("MOVE_CAUSE_".length()));
+        }
+    }
+}

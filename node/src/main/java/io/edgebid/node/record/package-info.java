@@ -1,2 +1,0 @@
-/** A node's part of the run record, which the checker reads and the protocol never does. */
-package io.edgebid.node.record;
