@@ -7,11 +7,11 @@ import asyncio
 import contextlib
 import json
 import os
-import select
 import signal
 import subprocess
 import time
 import uuid
+from pathlib import Path
 
 from site_api import SiteApi, is_retryable
 from task_follower import watch_executions
@@ -32,6 +32,14 @@ async def wait_until(description, condition):
         if time.monotonic() > deadline_s:
             raise TimeoutError(f"waited {WAIT_TIMEOUT_S} s until {description}")
         await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def has_exited(pid):
+    """A zombie counts. os.pidfd_open would be simpler, but conda-forge's Python lacks it."""
+    try:
+        return "State:\tZ" in Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
 
 
 class LocalCity:
@@ -102,9 +110,8 @@ class LocalCity:
 
     async def stop_node(self, node, signal_number):
         pid = (await self.site.call_node(node["api_url"], "GET", "/v1/node"))["pid"]
-        with open(os.pidfd_open(pid)) as process:
-            signal.pidfd_send_signal(process.fileno(), signal_number)
-            await wait_until(f"process {pid} has exited", lambda: select.select([process], [], [], 0)[0])
+        os.kill(pid, signal_number)
+        await wait_until(f"process {pid} has exited", lambda: has_exited(pid))
 
     async def start_node(self, node):
         with open(self.directory / "nodes" / f"{ORIGIN}.{node['machines'][0]}" / "node.log", "ab") as log:
