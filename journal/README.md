@@ -78,3 +78,4 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Keeping bin/test near ten minutes on two cores](test-time.md)
 - [What `placed`, `cancelled` and `ready` mean](true-answers.md)
 - [Do the tests of the faults of 0.1.0 fail on 0.1.0?](outside-faults.md)
+- [Moves and outages at the examples' consumers](examples.md)
