@@ -37,7 +37,8 @@ public record PlacementAnswer(
     /**
      * Why one site could not take the task.
      *
-     * @param resource the one that the site is short of by its last report, with the two amounts; null if none
+     * @param resource that of the first shortage, with its two amounts, for clients of release 0.3.0
+     * @param shortages null if the site's last report shows none
      */
     public record Candidate(
             String site,
@@ -45,7 +46,23 @@ public record PlacementAnswer(
             @Nullable Double rttMs,
             @Nullable String resource,
             @Nullable Long required,
-            @Nullable Long available) {}
+            @Nullable Long available,
+            @Nullable List<Shortage> shortages) {
+        public Candidate {
+            // A node before release 0.4.0 states only the first.
+            if (shortages == null && resource != null && required != null && available != null) {
+                shortages = List.of(Shortage.of(reason, resource, required, available));
+            }
+        }
+
+        public static Candidate of(String site, String reason, @Nullable Double rttMs, List<Shortage> shortages) {
+            if (shortages.isEmpty()) {
+                return new Candidate(site, reason, rttMs, null, null, null, null);
+            }
+            Shortage first = shortages.getFirst();
+            return new Candidate(site, reason, rttMs, first.resource(), first.required(), first.available(), shortages);
+        }
+    }
 
     /** Creates the answer for a task that has started. */
     public static PlacementAnswer createStarted(

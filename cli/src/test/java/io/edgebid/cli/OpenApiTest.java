@@ -177,8 +177,8 @@ class OpenApiTest {
                 .containsPattern("b +[0-9.]+ +fits")
                 .contains("dry: would be placed");
         assertThat(runDryRun(65, ExitCodes.REFUSED))
-                .containsPattern("a +- +accelerator_slots +accelerator_slots +65 +64")
-                .containsPattern("b +[0-9.]+ +accelerator_slots +accelerator_slots +65 +6[34]")
+                .containsPattern("a +- +accelerator_slots +needs 65 slots \\(64 free on the best machine")
+                .containsPattern("b +[0-9.]+ +accelerator_slots +needs 65 slots \\(6[34] free")
                 .contains("would be refused: no_capacity");
 
         callRoute("GET /v1/tasks/{id}", "dry", "", 404);

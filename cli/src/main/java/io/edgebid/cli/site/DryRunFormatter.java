@@ -5,12 +5,10 @@ import io.edgebid.api.PlacementAnswer.Candidate;
 import io.edgebid.cli.output.TerminalText;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 
 /** Formats a dry run as one row per site. */
 final class DryRunFormatter {
-    private static final List<String> HEADINGS =
-            List.of("SITE", "RTT_MS", "RESULT", "RESOURCE", "REQUIRED", "AVAILABLE");
+    private static final List<String> HEADINGS = List.of("SITE", "RTT_MS", "RESULT", "SHORTAGES");
 
     private DryRunFormatter() {}
 
@@ -27,8 +25,6 @@ final class DryRunFormatter {
                 candidate.site(),
                 candidate.rttMs() == null ? "-" : String.format(Locale.ROOT, "%.1f", candidate.rttMs()),
                 candidate.reason(),
-                Objects.toString(candidate.resource(), "-"),
-                Objects.toString(candidate.required(), "-"),
-                Objects.toString(candidate.available(), "-"));
+                ShortageFormatter.formatShortages(candidate).orElse("-"));
     }
 }

@@ -62,10 +62,10 @@ final class EventFormatter {
     }
 
     private static String formatCandidate(PlacementAnswer.Candidate candidate) {
-        return "  candidate " + candidate.site() + ": " + candidate.reason()
-                + formatField("resource", candidate.resource()) + formatField("required", candidate.required())
-                + formatField("available", candidate.available())
-                + formatField("rtt_ms", candidate.rttMs());
+        return "  candidate " + candidate.site() + ": " + candidate.reason() + formatField("rtt_ms", candidate.rttMs())
+                + ShortageFormatter.formatShortages(candidate)
+                        .map(text -> "; " + text)
+                        .orElse("");
     }
 
     private static String formatField(String name, @Nullable Object value) {

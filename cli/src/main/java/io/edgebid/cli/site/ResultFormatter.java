@@ -28,10 +28,23 @@ final class ResultFormatter {
         String outcome = switch (answer.outcome()) {
             case PLACED -> formatPlacement(answer);
             case REFUSED ->
-                "refused: " + formatRefusal(answer.reason(), answer.model()) + summarizeCandidates(answer.candidates());
+                "refused: " + formatRefusal(answer.reason(), answer.model()) + summarizeCandidates(answer.candidates())
+                        + formatNearestShortages(answer);
             case UNKNOWN -> "outcome unknown: " + answer.detail();
         };
         return TerminalText.escapeControlCharacters(answer.id() + ": " + outcome);
+    }
+
+    /** One site keeps the answer on one line. A dry run and the history list all of them. */
+    private static String formatNearestShortages(PlacementAnswer answer) {
+        return Stream.ofNullable(answer.candidates())
+                .flatMap(List::stream)
+                .flatMap(candidate ->
+                        ShortageFormatter.formatShortages(candidate)
+                                .map(text -> "; at " + candidate.site() + " it " + text)
+                                .stream())
+                .findFirst()
+                .orElse("");
     }
 
     private static String formatPlacement(PlacementAnswer answer) {

@@ -24,8 +24,10 @@ public final class RestartBackoff {
         return FIRST_DELAY << Math.clamp(failureCount - 1L, 0, MAX_DOUBLING_COUNT);
     }
 
+    /** Adds up to a quarter at random, so that tasks that failed together do not restart together. */
     void startBackoff(ReservationOrBuilder failed) {
-        delayRestart(failed, computeDelay(failed.getFailures().getFailureCount()));
+        long delayNanos = computeDelay(failed.getFailures().getFailureCount());
+        delayRestart(failed, delayNanos + context.getRandom().nextLong(delayNanos / 4));
     }
 
     void delayRestart(ReservationOrBuilder reservation, long delayNanos) {

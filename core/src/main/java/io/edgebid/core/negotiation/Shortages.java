@@ -9,11 +9,11 @@ import io.edgebid.core.proto.Quota;
 import io.edgebid.core.proto.Shortage;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the resource, and the amounts, behind a site's reason not to take a task. */
+/** Finds the resources, and the amounts, behind a site's reason not to take a task. */
 final class Shortages {
     private Shortages() {}
 
-    /** Returns the candidate, with a shortage if {@code report} shows one that accounts for {@code reason}. */
+    /** Returns the candidate, with every shortage in {@code report} that accounts for {@code reason}. */
     static CandidateView.Builder describeCandidate(
             String site, DeclineReason reason, Resources demand, LoadReport report) {
         CandidateView.Builder candidate =
@@ -23,18 +23,14 @@ final class Shortages {
             return candidate;
         }
         // In the order in which admission tests them.
-        if (room.uplinkMbps() < demand.uplinkMbps()) {
-            return candidate.setShortage(
-                    createShortage(DeclineReason.DECLINE_REASON_UPLINK, demand.uplinkMbps(), room.uplinkMbps()));
-        }
-        if (room.acceleratorSlots() < demand.acceleratorSlots()) {
-            return candidate.setShortage(createShortage(
-                    DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS,
-                    demand.acceleratorSlots(),
-                    room.acceleratorSlots()));
-        }
-        return candidate.setShortage(
-                createShortage(DeclineReason.DECLINE_REASON_MEMORY, demand.memoryMib(), room.memoryMib()));
+        addShortage(candidate, DeclineReason.DECLINE_REASON_UPLINK, demand.uplinkMbps(), room.uplinkMbps());
+        addShortage(
+                candidate,
+                DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS,
+                demand.acceleratorSlots(),
+                room.acceleratorSlots());
+        addShortage(candidate, DeclineReason.DECLINE_REASON_MEMORY, demand.memoryMib(), room.memoryMib());
+        return candidate;
     }
 
     private static @Nullable Resources findRoom(DeclineReason reason, Resources demand, LoadReport report) {
@@ -50,20 +46,36 @@ final class Shortages {
         };
     }
 
-    /** Returns the most slots on one machine, and the most memory on a machine that has the slots. */
+    /** Returns the most slots on one machine, and the most memory on a machine that has the slots, or on any if none has. */
     private static Resources findMachineRoom(Resources demand, LoadReport report) {
         int slots = 0;
         int memoryMib = 0;
+        int maxMemoryMib = 0;
         for (int index = 0; index < Math.min(report.getFreeSlotsCount(), report.getFreeMemoryMibCount()); index++) {
             slots = Math.max(slots, LoadReports.getMaxTaskSlots(report, index));
+            maxMemoryMib = Math.max(maxMemoryMib, report.getFreeMemoryMib(index));
             if (LoadReports.getMaxTaskSlots(report, index) >= demand.acceleratorSlots()) {
                 memoryMib = Math.max(memoryMib, report.getFreeMemoryMib(index));
             }
         }
-        return new Resources(slots, memoryMib, report.getFreeUplinkMbps());
+        return new Resources(
+                slots, slots < demand.acceleratorSlots() ? maxMemoryMib : memoryMib, report.getFreeUplinkMbps());
     }
 
-    private static Shortage.Builder createShortage(DeclineReason resource, long required, long available) {
-        return Shortage.newBuilder().setResource(resource).setRequired(required).setAvailable(Math.max(0, available));
+    /** {@code room} is negative above a quota, which is no shortage of a resource that the task does not use. */
+    private static void addShortage(CandidateView.Builder candidate, DeclineReason resource, long required, long room) {
+        long available = Math.max(0, room);
+        if (required <= available) {
+            return;
+        }
+        Shortage.Builder shortage = Shortage.newBuilder()
+                .setResource(resource)
+                .setRequired(required)
+                .setAvailable(available);
+        if (candidate.hasShortage()) {
+            candidate.addFurtherShortages(shortage);
+        } else {
+            candidate.setShortage(shortage);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.edgebid.lab.emulation;
 
+import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,8 +41,23 @@ public final class EmulationFiles {
     }
 
     public static void create(Path directory, List<Link> links) {
-        JsonFiles.write(directory.resolve(LINKS_FILE), links);
+        writeDurably(directory.resolve(LINKS_FILE), links);
         publishFaults(directory, LinkFaults.NONE);
+    }
+
+    /** Without SYNC, a power loss can leave {@code file} empty, and then no node starts. */
+    private static void writeDurably(Path file, Object value) {
+        try {
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            Files.write(
+                    file,
+                    Json.toBytes(value),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + file + ": " + e.getMessage(), e);
+        }
     }
 
     /** Replaces the faults for every node that uses {@code directory}. */
@@ -49,7 +65,7 @@ public final class EmulationFiles {
         // Random, so that concurrent publishers need no lock to produce a revision that no node has loaded.
         long revision = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         Path temporaryFile = directory.resolve(FAULTS_FILE + "." + revision);
-        JsonFiles.write(temporaryFile, faults);
+        writeDurably(temporaryFile, faults);
         try {
             Files.move(temporaryFile, directory.resolve(FAULTS_FILE), StandardCopyOption.ATOMIC_MOVE);
             // Overwritten without truncation, which would invalidate the nodes' mappings.
@@ -57,7 +73,8 @@ public final class EmulationFiles {
                     directory.resolve(REVISION_FILE),
                     ByteBuffer.allocate(Long.BYTES).putLong(revision).array(),
                     StandardOpenOption.CREATE,
-                    StandardOpenOption.WRITE);
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.SYNC);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot publish link faults in " + directory + ": " + e.getMessage(), e);
         }

@@ -35,6 +35,7 @@ import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
 import io.edgebid.core.proto.OfferTrace;
+import io.edgebid.core.proto.Shortage;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -129,6 +130,33 @@ class EventTest extends AbstractProtocolTest {
                 .filteredOn(OfferTrace::getWon)
                 .extracting(OfferTrace::getRound, OfferTrace::getSite, offer -> offer.getPrice() > 0)
                 .containsExactly(tuple(2, answer.getSite(), true));
+    }
+
+    @Test
+    void refusalStatesEveryResourceThatASiteLacks() {
+        city = CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 1_000, List.of(new MachineGroup(3, 8, 16_384))))
+                .startCity();
+
+        CandidateView origin = city.submitTask(
+                        ORIGIN,
+                        createTask(TASK)
+                                .setAcceleratorSlots(16)
+                                .setMemoryMib(400_000)
+                                .setUplinkMbps(2_000))
+                .getCandidates(0);
+
+        assertThat(origin.getShortage().getResource()).isEqualTo(DECLINE_REASON_UPLINK);
+        assertThat(origin.getFurtherShortagesList())
+                .extracting(Shortage::getResource, Shortage::getRequired, Shortage::getAvailable)
+                .containsExactly(
+                        tuple(DECLINE_REASON_ACCELERATOR_SLOTS, 16L, 8L),
+                        tuple(DECLINE_REASON_MEMORY, 400_000L, 16_384L));
+        assertThat(city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(16))
+                        .getCandidates(0)
+                        .getFurtherShortagesList())
+                .as("memory is sufficient, although no machine has the slots")
+                .isEmpty();
     }
 
     @Test

@@ -27,6 +27,7 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -269,6 +270,10 @@ class HealthTest extends AbstractProtocolTest {
             assertThat(city.listExecutions(id).stream().map(Execution::site).distinct())
                     .hasSizeGreaterThan(1);
         }
+        LongSummaryStatistics lastStartsUs = createIds(TASK, 10).stream()
+                .mapToLong(id -> city.listExecutions(id).getLast().startUs())
+                .summaryStatistics();
+        assertThat(lastStartsUs.getMax() - lastStartsUs.getMin()).as("jitter").isGreaterThan(3_000_000);
 
         sites.forEach(site -> injectFault(site, (_, _) -> false));
         city.advanceMillis(45_000);

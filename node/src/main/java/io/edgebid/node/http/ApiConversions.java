@@ -12,6 +12,7 @@ import io.edgebid.api.PlacementAnswer.Candidate;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.ShedAnswer;
+import io.edgebid.api.Shortage;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
@@ -26,7 +27,7 @@ import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.RequestError;
 import io.edgebid.core.proto.ShedResult;
-import io.edgebid.core.proto.Shortage;
+import io.edgebid.core.proto.ShortageOrBuilder;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskDiffs;
 import io.edgebid.core.proto.TaskSpec;
@@ -146,7 +147,7 @@ public final class ApiConversions {
     static DryRunAnswer toDryRunAnswer(Answer answer) {
         List<Candidate> candidates = toCandidates(answer.getCandidatesList()).stream()
                 .map(candidate -> candidate.reason().equals(DECLINE_CODES.get(DryRun.FITS))
-                        ? new Candidate(candidate.site(), DryRunAnswer.FITS, candidate.rttMs(), null, null, null)
+                        ? Candidate.of(candidate.site(), DryRunAnswer.FITS, candidate.rttMs(), List.of())
                         : candidate)
                 .toList();
         boolean fits = answer.getOutcome() == Outcome.OUTCOME_PLACED;
@@ -235,16 +236,20 @@ public final class ApiConversions {
         List<Candidate> candidates = new ArrayList<>(views.size());
         for (CandidateView view : views) {
             String reason = Objects.requireNonNull(DECLINE_CODES.get(view.getReason()));
-            Shortage shortage = view.getShortage();
-            candidates.add(new Candidate(
-                    view.getSite(),
-                    reason,
-                    view.getRttMs() > 0 ? view.getRttMs() : null,
-                    view.hasShortage() ? DECLINE_CODES.get(shortage.getResource()) : null,
-                    view.hasShortage() ? shortage.getRequired() : null,
-                    view.hasShortage() ? shortage.getAvailable() : null));
+            List<Shortage> shortages = new ArrayList<>();
+            if (view.hasShortage()) {
+                shortages.add(toShortage(reason, view.getShortage()));
+            }
+            view.getFurtherShortagesList().forEach(shortage -> shortages.add(toShortage(reason, shortage)));
+            candidates.add(
+                    Candidate.of(view.getSite(), reason, view.getRttMs() > 0 ? view.getRttMs() : null, shortages));
         }
         return candidates;
+    }
+
+    private static Shortage toShortage(String reason, ShortageOrBuilder shortage) {
+        String resource = Objects.requireNonNull(DECLINE_CODES.get(shortage.getResource()));
+        return Shortage.of(reason, resource, shortage.getRequired(), shortage.getAvailable());
     }
 
     static @Nullable String emptyToNull(String text) {

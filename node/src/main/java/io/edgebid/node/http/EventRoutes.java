@@ -78,7 +78,9 @@ final class EventRoutes {
     private static long parseTime(String name, String text) {
         try {
             // The plus sign of an offset arrives as a space unless the client encoded it.
-            return Instant.parse(text.replace(' ', '+')).toEpochMilli();
+            // Generated Python clients omit the offset's colon.
+            return Instant.parse(text.replace(' ', '+').replaceFirst("([+-]\\d\\d)(\\d\\d)$", "$1:$2"))
+                    .toEpochMilli();
         } catch (DateTimeParseException | ArithmeticException e) {
             throw new IllegalArgumentException(
                     name + " must be an RFC 3339 time such as 2027-01-08T19:30:00Z, got " + text, e);

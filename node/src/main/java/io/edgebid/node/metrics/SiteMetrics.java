@@ -60,6 +60,12 @@ final class SiteMetrics {
                 SiteView::getUnreachableTaskCount);
         addCount("delayed_moves", "Acknowledged moves that a fault is delaying.", SiteView::getDelayedMoveCount);
         addCount(
+                "draining_machines",
+                "Machines that an operator drains, singly or with the whole site.",
+                site -> site.getDrainState().getSite()
+                        ? site.getMachineCount()
+                        : site.getDrainState().getMachinesCount());
+        addCount(
                 "quarantined_machines",
                 "Machines that take no tasks, since executions fail on them.",
                 SiteView::getQuarantinedMachineCount);

@@ -98,7 +98,11 @@ class EventRoutesTest {
                         .setReason(DeclineReason.DECLINE_REASON_HELD)
                         .setShortage(Shortage.newBuilder()
                                 .setResource(DeclineReason.DECLINE_REASON_MEMORY)
-                                .setRequired(8)));
+                                .setRequired(8))
+                        .addFurtherShortages(Shortage.newBuilder()
+                                .setResource(DeclineReason.DECLINE_REASON_UPLINK)
+                                .setRequired(5)
+                                .setAvailable(2)));
         server.replyFactory = _ -> ClientReply.newBuilder()
                 .setEvents(EventPage.newBuilder()
                         .addEvents(createEvent(
@@ -132,9 +136,24 @@ class EventRoutesTest {
                        "asked_ms": 0.0, "replied_ms": 6.0},
                       {"round": 1, "site": "d", "result": "no_reply", "rtt_ms": 4.1, "asked_ms": 0.0}],
                     "candidates": [
-                      {"site": "b", "reason": "held", "resource": "memory", "required": 8, "available": 0}]}}],
+                      {"site": "b", "reason": "held", "resource": "memory", "required": 8, "available": 0,
+                       "shortages": [
+                         {"resource": "memory", "required": 8, "available": 0, "unit": "MiB", "scope": "best_machine"},
+                         {"resource": "uplink", "required": 5, "available": 2, "unit": "Mbit/s", "scope": "site"}]}]}}],
                  "next_after": "3-3e8", "retained_since": "1970-01-01T00:00:01.000Z"}
                 """);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1970-01-01T00:00:01.5%2B0000", "1970-01-01T01:30:01.5+0130", "1969-12-31T23:00:01.500-0100"})
+    void acceptsAnOffsetWithoutAColon(String since) throws IOException {
+        server.replyFactory = _ -> ClientReply.newBuilder()
+                .setEvents(EventPage.getDefaultInstance());
+
+        server.sendRequest("GET /v1/refusals?since=" + since, "");
+
+        assertThat(server.requests.getFirst().getListEvents().getSinceUnixMillis())
+                .isEqualTo(1_500);
     }
 
     @ParameterizedTest

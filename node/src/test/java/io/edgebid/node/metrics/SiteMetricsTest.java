@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.node.runtime.SiteStatistics;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ class SiteMetricsTest {
                 .setFailingTaskCount(6)
                 .setUnreachableTaskCount(2)
                 .setDelayedMoveCount(3)
+                .setDrainState(DrainState.newBuilder().addMachines(3))
                 .setQuarantinedMachineCount(4)
                 .setQuarantinedSlotCount(5)
                 .build();
@@ -33,6 +35,7 @@ class SiteMetricsTest {
                         "edgebid_site_failing_tasks{} 6.0",
                         "edgebid_site_unreachable_tasks{} 2.0",
                         "edgebid_site_delayed_moves{} 3.0",
+                        "edgebid_site_draining_machines{} 1.0",
                         "edgebid_site_quarantined_machines{} 4.0",
                         "edgebid_site_quarantined_slots{} 5.0");
     }

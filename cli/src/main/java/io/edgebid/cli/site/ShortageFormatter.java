@@ -1,0 +1,27 @@
+package io.edgebid.cli.site;
+
+import io.edgebid.api.PlacementAnswer.Candidate;
+import io.edgebid.api.Shortage;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Says in words what a site lacks for a task. */
+final class ShortageFormatter {
+    private ShortageFormatter() {}
+
+    static Optional<String> formatShortages(Candidate candidate) {
+        return Optional.ofNullable(candidate.shortages())
+                .map(shortages -> shortages.stream()
+                        .map(ShortageFormatter::formatShortage)
+                        .collect(Collectors.joining(", ", "needs ", "")));
+    }
+
+    private static String formatShortage(Shortage shortage) {
+        String scope = switch (shortage.scope()) {
+            case "best_machine" -> "free on the best machine";
+            case "policy" -> "allowed by policy";
+            default -> "free";
+        };
+        return shortage.required() + " " + shortage.unit() + " (" + shortage.available() + " " + scope + ")";
+    }
+}
