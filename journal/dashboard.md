@@ -58,3 +58,36 @@ hedged requests, on a host with no spare core. With 8 sites at a time, the first
 - A full site that had lost a third of its machines showed 67% load while it declined every task. Capacity on
   unavailable machines is now offline, not free.
 - Five sites grouped by district huddled in one corner, so up to 12 share one circle.
+
+## Speed of release 0.2.0
+
+Not measured again since the dashboard began to read every event type, where it read three.
+
+Measured during a burst of 3,000 requests in 10 s from `edgebid bench`, with `edgebid dashboard --dir OUTPUT/cluster` and
+headless Chromium (1440 by 900, no GPU) on the same shared 32-core host, one run each. Frame intervals come
+from `requestAnimationFrame`, and long tasks from `PerformanceObserver`.
+
+| | 120 sites, `match_night` | 10 sites, 150,000 tasks |
+|---|---|---|
+| Processes | 360 | 30 |
+| Time to the first view | 0.7 s | 0.6 s |
+| Frame interval, p99; longest | 33 ms; 67 ms | 17 ms; 17 ms |
+| Long tasks (over 50 ms) | 0 | 0 |
+| Fetching an update, p50 | 14 ms | 11 ms |
+| Search by id, first; later | 206 ms; 67 to 122 ms | 50 ms; 6 ms |
+| Server just after its start, share of one core | 40% | 11% |
+| Server, resident memory | 101 MiB | 89 MiB |
+
+## Moves' phases and service gaps
+
+The list showed a move once, at its decision, and named the origin as the source of a recovery.
+
+| Option | Result |
+|---|---|
+| Add the last host and the gap to events | Not built: it enlarges each replicated event, and older nodes would lack it |
+| Read the gap from `/metrics` | Not built: only the leader has it, and not for each move |
+| Subscribe to the new event types by name | Not built: an older node rejects a type that it does not know |
+| Derive both from the unfiltered stream | Chosen |
+
+The origin learns of readiness one message later than it happens. In one demo of 8 sites the dashboard's longest gap was 35 ms,
+where the run record's was 21 ms.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -51,8 +52,27 @@ final class Browser implements AutoCloseable {
         return driver.findElement(By.cssSelector(selector));
     }
 
-    void clickButton(String label) {
-        driver.findElement(By.xpath("//button[.='" + label + "']")).click();
+    void clickButton(String label) throws Exception {
+        WebElement button = driver.findElement(By.xpath("//button[.='" + label + "']"));
+        CommandProcesses.waitUntil(label + " is enabled", button::isEnabled);
+        button.click();
+    }
+
+    Actions createActions() {
+        return new Actions(driver);
+    }
+
+    /** A window cannot be as narrow as a phone. */
+    void setViewportWidth(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 1_000, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    boolean isContentTooWide(String selector) {
+        return Boolean.TRUE.equals(driver.executeScript(
+                "return [...document.querySelectorAll(arguments[0])].some(e => e.scrollWidth > e.clientWidth)",
+                selector));
     }
 
     void pressKeys(CharSequence... keys) {

@@ -4,21 +4,23 @@ import static io.edgebid.cli.Browser.MARKUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.ClientConfig;
-import io.edgebid.api.EventType;
+import io.edgebid.api.GuestListing;
 import io.edgebid.api.MachineListing;
 import io.edgebid.api.Outcome;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskHistory;
+import io.edgebid.api.TaskListing;
+import io.edgebid.api.TaskStatus;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.JsonFiles;
 import io.edgebid.cli.operations.DashboardCommand;
 import io.edgebid.client.ClientTransport;
-import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.dashboard.Dashboard;
 import io.edgebid.lab.bench.AotCache;
@@ -33,20 +35,20 @@ import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.report.HtmlReport;
 import io.edgebid.lab.report.Reporter;
 import io.edgebid.lab.scenario.City;
+import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.node.config.SecretFiles;
 import io.edgebid.node.http.ApiConversions;
 import io.edgebid.node.http.SiteConversions;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,6 +85,7 @@ class BrowserTest {
     @BeforeEach
     void resetBrowser() {
         browser.openPage(URI.create("about:blank"));
+        browser.setViewportWidth(1_366);
         browser.drainConsole();
     }
 
@@ -98,7 +101,7 @@ class BrowserTest {
                 .contains(
                         CITY.name(),
                         "Passed: no violations",
-                        "on 1 route",
+                        "Moves\n1\n",
                         "Service gap, p99",
                         "Source release, p99",
                         "Time to ready, p99");
@@ -117,89 +120,195 @@ class BrowserTest {
     }
 
     @Test
-    void dashboardShowsWhatIsWrongWithASiteAndATask() throws Exception {
-        SiteView site = SiteView.newBuilder()
-                .setFailingTaskCount(1)
-                .setUnreachableTaskCount(2)
-                .setDelayedMoveCount(3)
-                .setQuarantinedMachineCount(4)
-                .setQuarantinedSlotCount(5)
-                .build();
-        TaskView task = TaskView.newBuilder()
-                .setNotReadyReason(MARKUP)
-                .setUnreachableSinceUnixMillis(1)
-                .setDelayedMove(MoveCause.MOVE_CAUSE_OFFLOAD)
-                .setFailureCount(6)
-                .setLastFailure("exit 1")
-                .setCheckpointError("too large")
-                .build();
-        TaskEvent event = new TaskEvent(
-                EventType.NOT_READY,
-                "1-1",
-                "2027-01-08T00:00:00Z",
-                "gate",
-                null,
-                null,
-                null,
-                null,
-                null,
-                null,
-                null,
-                "no heartbeat",
-                null,
-                null,
-                null,
-                null);
-        Map<String, Object> bodiesByPath = Map.of(
-                "/v1/site",
-                SiteConversions.toSiteStatus(site),
-                "/v1/machines",
-                new MachineListing(List.of()),
-                "/v1/events",
-                event,
-                "/v1/tasks/gate",
-                ApiConversions.toTaskStatus(task),
-                "/v1/tasks/gate/history",
-                new TaskHistory("gate", List.of(event), false));
-        HttpServer node =
-                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
-                    byte[] body = Json.toBytes(
-                            bodiesByPath.get(exchange.getRequestURI().getPath()));
-                    exchange.sendResponseHeaders(200, body.length);
-                    exchange.getResponseBody().write(body);
-                    exchange.close();
-                });
-        node.start();
-        List<URI> urls =
-                List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort()));
-        ClientConfig city = new ClientConfig(
-                ClientConfig.VERSION,
-                null,
-                "unused",
-                List.of(new ClientConfig.Site("a", null, null, null, urls, "unused")));
-        try (ClientTransport transport = new ClientTransport(1);
-                Dashboard dashboard = new Dashboard(
-                        city, List.of(new SiteAccess("a", urls, "secret", null)), transport, 0, Map.of())) {
+    @Tag("slow")
+    void reportShowsFaultsAndExcusedRequests() throws Exception {
+        List<WorkloadEvent> events = List.of(
+                createSubmit(TASK, 1),
+                new WorkloadEvent.Kill(0.0, ORIGIN, new MachineSelector.Index(1)),
+                new WorkloadEvent.Pause(0.0, ORIGIN, new MachineSelector.Index(2)),
+                new WorkloadEvent.Offload(1_000.0, TASK, ORIGIN),
+                new WorkloadEvent.Resume(5_000.0, ORIGIN, new MachineSelector.Index(2)));
+        Scenario.of(CITY, events).write(directory.resolve("scenario"), false);
+        new CommandProcesses(directory).runCommand(0, "simulate scenario --output run");
+
+        browser.setViewportWidth(360);
+        browser.openPage(directory.resolve("run/report.html").toUri());
+        browser.waitForText("#answer-chart", "/s");
+        assertThat(browser.getText("#unanswered")).contains(ORIGIN, "Excused: a majority");
+        assertThat(browser.getText("#faults")).contains("kill machine 1 of " + ORIGIN, "5 s resume machine 2");
+        assertThat(browser.findElement("#answer-chart .mark").getDomAttribute("d"))
+                .matches("(M[^M]+){3}");
+        browser.findElement("#wait-chart").sendKeys(Keys.TAB);
+        assertThat(browser.getText("#answer-chart .tooltip")).contains("1 unanswered");
+        assertThat(browser.getText("#summary")).doesNotContain("{");
+        assertThat(browser.isContentTooWide("html")).isFalse();
+        browser.checkNoErrorOrInjection();
+    }
+
+    @Test
+    void dashboardLeadsFromASitesCountsToItsMachinesAndTasks() throws Exception {
+        try (StubSite site = startDegradedSite();
+                Dashboard dashboard = site.startDashboard(0, Map.of())) {
+            browser.setViewportWidth(360);
             browser.openPage(dashboard.getUrl());
             browser.waitForText("#sites", "4 machines quarantined");
+            assertThat(browser.isContentTooWide("html, #sites .id")).isFalse();
+            assertThat(browser.getText("#map")).contains("harbor-north");
             browser.findElement("#sites button").sendKeys(Keys.ENTER);
             browser.waitForText("#site-detail", "5 slots quarantined");
             assertThat(browser.getText("#site-detail"))
                     .contains("1 task failing", "2 tasks unreachable", "3 moves delayed");
 
-            browser.pressKeys("/", "gate", Keys.ENTER);
-            browser.waitForText("#task-body", "no: " + MARKUP);
-            assertThat(browser.getText("#task-body"))
+            browser.findElement("#site-detail .pill").click();
+            browser.waitForText("#dialog-body", "Quarantine (1)");
+            assertThat(browser.getText("#dialog-body"))
+                    .contains("device lost", "edgebid undrain", "Failing tasks (1)", "last: exit 1", "visitor");
+
+            browser.findElement("#dialog-body a").click();
+            browser.waitForText("#dialog-body", "no: " + MARKUP);
+            assertThat(browser.getText("#dialog-body"))
                     .contains(
                             "unreachable since",
                             "offload not yet started (fault)",
                             "6 in a row, last: exit 1",
                             "not stored: too large",
                             "no heartbeat");
+            site.setBody(
+                    "/v1/tasks/gate",
+                    ApiConversions.toTaskStatus(createRunningTask().build()));
+            browser.waitForText("#dialog-body", "it is loading its model");
             browser.checkNoErrorOrInjection();
-        } finally {
-            node.stop(0);
         }
+    }
+
+    @Test
+    @Tag("slow")
+    void feedFiltersPagesAndSaysWhenItIsPaused() throws Exception {
+        try (StubSite site = startDegradedSite();
+                Dashboard dashboard = site.startDashboard(0, Map.of())) {
+            TaskEvent refusal = addRefusal(site, "Too-Large", "submission");
+            site.setBody("/v1/tasks/Too-Large/history", new TaskHistory("Too-Large", List.of(refusal), false));
+            for (int index = 0; index < 50; index++) {
+                addRefusal(site, "automatic-" + index, "watermark");
+            }
+            browser.openPage(dashboard.getUrl());
+            browser.waitForText("#feed-page", "1 older");
+            browser.clickButton("Older");
+            browser.waitForText("#feed", "Too-Large");
+            browser.clickButton("Newer");
+            browser.waitForText("#feed", "site above its watermark");
+            browser.findElement("#cause-filter").sendKeys("Clients");
+            browser.waitForText("#feed", "Too-Large");
+
+            browser.findElement("#feed button").click();
+            browser.waitForText("#dialog-body", "refused: no capacity");
+            assertThat(browser.getText("#dialog-body"))
+                    .contains("needs 16 slots, 8 free on the best machine", "needs 2,000 Mbit/s, 900 free");
+            browser.pressKeys(Keys.ESCAPE);
+            addRefusal(site, "after-escape", "offload");
+            browser.waitForText("#feed", "after-escape");
+            browser.findElement("#refusals-only").sendKeys(Keys.TAB);
+            browser.waitForText("#feed-paused", "Paused");
+
+            browser.pressKeys(Keys.ESCAPE, "/", "o-lar", Keys.ENTER);
+            browser.waitForText("#dialog-body", "Too-Large");
+            browser.checkNoErrorOrInjection();
+            resetBrowser();
+            browser.openPage(dashboard.getUrl().resolve("#task=Too-Large"));
+            browser.waitForText("#dialog-body", "refused: no capacity");
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void dashboardShowsNothingStaleAsCurrent() throws Exception {
+        AtomicInteger actionCount = new AtomicInteger();
+        try (StubSite site = startDegradedSite()) {
+            int port;
+            try (Dashboard dashboard =
+                    site.startDashboard(0, Map.of("Kill", _ -> "Killed " + actionCount.incrementAndGet()))) {
+                port = dashboard.getUrl().getPort();
+                browser.openPage(dashboard.getUrl());
+                browser.waitForText("#demo", "Kill");
+                browser.createActions()
+                        .doubleClick(browser.findElement("#demo button"))
+                        .perform();
+                browser.waitForText("#demo-message", "Killed");
+                browser.findElement(".marker > circle").click();
+                browser.waitForText("#site-detail", "Crashes tolerated");
+                browser.waitForText("#map .tooltip", "quarantined");
+
+                site.stopAnswering();
+                browser.waitForText("#map .tooltip", "Unreachable");
+                assertThat(browser.getText("#site-detail"))
+                        .contains("Last answered")
+                        .doesNotContain("Voters", "free");
+                assertThat(browser.getText("#capacity-scope")).isEqualTo("without 1 silent site");
+                browser.pressKeys("/", "gate", Keys.ENTER);
+                browser.waitForText("#dialog-body", "Cannot tell");
+                browser.waitForText("#demo-message", "Choose a site");
+                assertThat(actionCount).hasValue(1);
+            }
+            browser.waitForText("#notice", "run 'edgebid dashboard' again");
+            assertThat(browser.findElement("#demo button").isEnabled()).isFalse();
+            try (var _ = site.startDashboard(port, Map.of())) {
+                browser.waitForText("#notice", "its URL has changed");
+            }
+        }
+    }
+
+    private static TaskView.Builder createRunningTask() {
+        return TaskView.newBuilder()
+                .setSpec(TaskSpec.newBuilder().setId("gate"))
+                .setState(TaskState.TASK_STATE_RUNNING);
+    }
+
+    private static StubSite startDegradedSite() throws IOException {
+        StubSite site = new StubSite();
+        site.setBody(
+                "/v1/site",
+                SiteConversions.toSiteStatus(SiteView.newBuilder()
+                        .setFailingTaskCount(1)
+                        .setUnreachableTaskCount(2)
+                        .setDelayedMoveCount(3)
+                        .setQuarantinedMachineCount(4)
+                        .setQuarantinedSlotCount(5)
+                        .build()));
+        TaskStatus task = ApiConversions.toTaskStatus(createRunningTask()
+                .setNotReadyReason(MARKUP)
+                .setUnreachableSinceUnixMillis(1)
+                .setDelayedMove(MoveCause.MOVE_CAUSE_OFFLOAD)
+                .setFailureCount(6)
+                .setLastFailure("exit 1")
+                .setCheckpointError("too large")
+                .build());
+        site.setBody(
+                "/v1/machines",
+                new MachineListing(List.of(
+                        new MachineListing.Machine(0, 0, true, false, 8, 100, 3, 50, false, null, null, null),
+                        new MachineListing.Machine(
+                                1, 1, true, false, 8, 100, 8, 100, true, null, "device lost", null))));
+        site.setBody(
+                "/v1/guests",
+                new GuestListing(List.of(new GuestListing.Guest(ORIGIN, "visitor", MODEL, 5, 0, 1, 1, 1, true)), null));
+        site.setBody("/v1/tasks", new TaskListing(List.of(task), null));
+        site.setBody("/v1/tasks/gate", task);
+        TaskEvent event = site.addEvent("""
+                "type": "not_ready", "task": "gate", "detail": "no heartbeat"
+                """);
+        site.setBody("/v1/tasks/gate/history", new TaskHistory("gate", List.of(event), false));
+        return site;
+    }
+
+    private static TaskEvent addRefusal(StubSite site, String task, String cause) {
+        return site.addEvent("""
+                "type": "refused", "task": "%s", "reason": "no_capacity", "move": {
+                  "cause": "%s", "priority": 5, "latency_limit_ms": 20, "decision_ms": 1, "round_count": 0, "offers": [],
+                  "candidates": [{"site": "b", "reason": "uplink", "shortages": [
+                    {"resource": "uplink", "required": 2000, "available": 900, "unit": "Mbit/s", "scope": "site"},
+                    {"resource": "accelerator_slots", "required": 16, "available": 8, "unit": "slots",
+                     "scope": "best_machine"}]}]}
+                """.formatted(task, cause));
     }
 
     @Test
@@ -279,24 +388,23 @@ class BrowserTest {
                 .contains(ORIGIN, "Crashes tolerated\n1");
 
         browser.pressKeys("/", TASK, Keys.ENTER);
-        browser.waitForText("#task-body", MODEL);
-        assertThat(browser.getText("#task-title")).isEqualTo(TASK);
+        browser.waitForText("#dialog-body", MODEL);
+        assertThat(browser.getText("#dialog-title")).isEqualTo(TASK);
         assertThat(browser.getText(".offers")).contains("Round", HOST, "won");
 
         browser.pressKeys(Keys.ESCAPE);
         browser.findElement("#feed button").sendKeys(Keys.ENTER);
-        browser.waitForText("#task-body", "accelerator slots");
+        browser.waitForText("#dialog-body", "accelerator slots");
 
         browser.pressKeys(Keys.ESCAPE, "/", "missing", Keys.ENTER);
-        browser.waitForText("#task-body", "Found no task");
-        assertThat(browser.getText("#task-body")).contains("1 site did not answer");
+        browser.waitForText("#dialog-body", "Cannot tell");
+        assertThat(browser.getText("#dialog-body")).contains("1 site did not answer");
     }
 
     private static void checkDemoActions(DemoActions actions) throws Exception {
         browser.waitForText("#demo", ORIGIN);
-        browser.clickButton("Kill the leader");
         browser.waitForText("#demo-message", "still being checked");
-        assertThat(browser.drainConsole()).singleElement().asString().contains("status of 400");
+        assertThat(browser.countElements("#demo button:enabled")).isZero();
 
         actions.enableActions();
         browser.clickButton("Kill the leader");

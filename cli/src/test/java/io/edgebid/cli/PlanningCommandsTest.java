@@ -74,10 +74,10 @@ class PlanningCommandsTest {
         assertThat(exported.city().links().getFirst().rttMs()).isGreaterThanOrEqualTo(10);
         assertThat(exported.preload()).isEqualTo(original.preload());
         assertThat(commands.runCommand(0, "simulate exported --burst 4 --output run"))
-                .contains("3 of priority 7", "hosting_limit=3");
+                .contains("3 of priority 7", "hosting limit 3");
 
         Files.writeString(directory.resolve("drain.jsonl"), "{\"at_ms\": 0, \"op\": \"drain\", \"site\": \"b\"}");
         assertThat(commands.runCommand(0, "simulate exported --overlay drain.jsonl --burst 4 --output run --overwrite"))
-                .contains("4 of priority 7", "draining=4");
+                .contains("4 of priority 7", "draining 4");
     }
 }

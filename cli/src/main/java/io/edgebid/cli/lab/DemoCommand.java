@@ -74,7 +74,8 @@ public final class DemoCommand implements Callable<Integer> {
         Path directory = output == null ? Files.createTempDirectory("edgebid-demo-") : output;
         PrintWriter progress = outputOptions.getTextWriter();
         progress.printf(
-                "One of %d sites gets %d requests in %d ms, and negotiates with the others for capacity.%n",
+                "%d sites run simulated camera tasks. One gets %d requests in %d ms to start or move a task,%n"
+                        + "and negotiates with the others for capacity.%n",
                 siteCount, REQUEST_COUNT, BURST_MS);
 
         Benchmark benchmark = new Benchmark(
@@ -88,7 +89,7 @@ public final class DemoCommand implements Callable<Integer> {
                     DashboardCommand.startDashboard(clusterDirectory, transport, port, actions.listActions())) {
                 progress.println("Dashboard: " + dashboard.getUrl());
                 RunRecord record = benchmark.assembleRecord(benchmark.replayScenario(cluster), cluster);
-                int exitCode = ReportPrinter.printReport(outputOptions, record, directory);
+                int exitCode = ReportPrinter.printReport(outputOptions, record, directory, DemoSummary::formatSummary);
                 progress.println("The run record is in " + directory);
                 if (!exit) {
                     actions.enableActions();

@@ -22,6 +22,7 @@ final class ShortageFormatter {
             case "policy" -> "allowed by policy";
             default -> "free";
         };
-        return shortage.required() + " " + shortage.unit() + " (" + shortage.available() + " " + scope + ")";
+        String unit = shortage.required() == 1 && shortage.unit().equals("slots") ? "slot" : shortage.unit();
+        return shortage.required() + " " + unit + " (" + shortage.available() + " " + scope + ")";
     }
 }

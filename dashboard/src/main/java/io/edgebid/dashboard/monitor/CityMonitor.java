@@ -2,11 +2,14 @@ package io.edgebid.dashboard.monitor;
 
 import io.edgebid.client.SiteClient;
 import io.edgebid.dashboard.view.CityView;
+import io.edgebid.dashboard.view.SiteDetail;
 import io.edgebid.dashboard.view.SiteLocation;
 import io.edgebid.dashboard.view.TaskSearch;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -44,10 +47,23 @@ public final class CityMonitor implements AutoCloseable {
                 aggregator.createFeed(query, nowMs));
     }
 
-    /** Asks {@code origin}, or every site if it is null, and blocks until each has answered or timed out. */
-    public TaskSearch searchTask(String taskId, @Nullable String origin) {
+    /** Blocks until the site has answered or timed out. */
+    public SiteDetail fetchSiteDetail(String siteId) throws IOException {
+        SiteMonitor site = sitesById.get(siteId);
+        if (site == null) {
+            throw new IllegalArgumentException("the city has no site " + siteId);
+        }
+        try {
+            return site.getDetail().join();
+        } catch (CompletionException e) {
+            throw new IOException("site " + siteId + " does not answer", e);
+        }
+    }
+
+    /** Asks {@code origins}, or every site if it is empty, and blocks until each has answered or timed out. */
+    public TaskSearch searchTask(String taskId, List<String> origins) {
         List<TaskSearch> results = sitesById.entrySet().stream()
-                .filter(site -> origin == null || origin.equals(site.getKey()))
+                .filter(site -> origins.isEmpty() || origins.contains(site.getKey()))
                 .gather(Gatherers.mapConcurrent(
                         MAX_SEARCH_CONCURRENCY, site -> site.getValue().searchTask(taskId)))
                 .toList();
@@ -55,7 +71,8 @@ public final class CityMonitor implements AutoCloseable {
                 results.stream().flatMap(result -> result.tasks().stream()).toList(),
                 results.stream()
                         .flatMap(result -> result.failedSites().stream())
-                        .toList());
+                        .toList(),
+                aggregator.listPartialMatches(taskId));
     }
 
     @Override

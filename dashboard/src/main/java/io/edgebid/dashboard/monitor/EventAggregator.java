@@ -1,139 +1,197 @@
 package io.edgebid.dashboard.monitor;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
-import io.edgebid.api.EventFilter;
 import io.edgebid.api.EventType;
 import io.edgebid.api.TaskEvent;
-import io.edgebid.dashboard.view.ActivityRecorder;
+import io.edgebid.api.TaskStatus;
+import io.edgebid.dashboard.view.Activity;
 import io.edgebid.dashboard.view.CityView.Entry;
 import io.edgebid.dashboard.view.CityView.Feed;
+import io.edgebid.dashboard.view.CityView.Position;
 import io.edgebid.dashboard.view.CityView.Query;
-import io.edgebid.dashboard.view.CityView.Route;
+import io.edgebid.dashboard.view.TaskKey;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
+import java.util.Locale;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the sites' event streams into the charts' statistics and a list of moves and refusals. Thread-safe. */
+/** Follows each task through the sites' event streams, for the statistics and the list of moves. Thread-safe. */
 final class EventAggregator {
-    static final EventFilter FILTER =
-            new EventFilter(null, List.of(EventType.PLACED, EventType.STARTED, EventType.REFUSED));
-    static final int MAX_RETAINED_COUNT = 20_000;
     static final int MAX_LISTED_COUNT = 50;
+    private static final int MAX_TASK_COUNT = 50_000;
+    private static final String ABORTED_PHASE = "aborted";
+    private static final String SUBMISSION_CAUSE = "submission";
 
-    private static final int MAX_NEW_MOVE_COUNT = 200;
-    /** Older moves are the backlog of a stream that has just connected. */
-    private static final long MAX_NEW_MOVE_AGE_MS = 30_000;
-
-    private static final int BUCKET_COUNT = 120;
     /** The causes for which a client waits. The charts leave out what sites do by themselves. */
-    private static final Set<String> REQUEST_CAUSES = Set.of("submission", "offload", "recall");
+    private static final Set<String> REQUEST_CAUSES = Set.of(SUBMISSION_CAUSE, "offload", "recall", "update");
 
-    private record TaskKey(String origin, String id) {}
+    /** What a task's later events do not repeat. */
+    private static final class TaskProgress {
+        @Nullable
+        String lastSite;
 
-    private final Map<Integer, ActivityRecorder> recordersByPeriodS = new TreeMap<>();
-    private final NavigableSet<Entry> entries = new TreeSet<>(Comparator.comparingLong(Entry::timeMs)
-            .thenComparingLong(Entry::sequence)
-            .reversed());
-    /** Placed requests, whose wait is reported only when the task starts. */
-    private final SequencedMap<TaskKey, Double> decisionMsByUnstartedTask = new LinkedHashMap<>();
+        /** A task whose start is no longer retained has run for long. */
+        boolean ready = true;
+
+        /** Of a placed request, whose wait is reported only when the task starts. */
+        @Nullable
+        Double decisionMs;
+
+        @Nullable
+        Position lastMove;
+
+        boolean preparing;
+
+        /** When a move stopped the task, if it was ready. */
+        @Nullable
+        Long stopMs;
+    }
+
+    private final PeriodStatistics statistics = new PeriodStatistics();
+    private final EntryLog entries = new EntryLog();
+
+    /** In the order of their latest events. */
+    private final SequencedMap<TaskKey, TaskProgress> progressByTask = new LinkedHashMap<>();
 
     private long sequence;
     private long lastGapMs = Long.MIN_VALUE;
 
-    EventAggregator() {
-        for (int periodS : List.of(120, 1_200, 7_200)) {
-            recordersByPeriodS.put(periodS, new ActivityRecorder(periodS * 1_000L / BUCKET_COUNT, BUCKET_COUNT));
-        }
-    }
-
     synchronized void recordEvent(String origin, TaskEvent event, long nowMs) {
         if (event.type() == EventType.GAP) {
             lastGapMs = nowMs;
+            // The lost events may have ended any move.
+            progressByTask.replaceAll((task, progress) -> task.origin().equals(origin) ? new TaskProgress() : progress);
         }
         if (event.task() == null) {
             return;
         }
+        long originTimeMs = Instant.parse(event.time()).toEpochMilli();
         // A site whose clock is ahead must not expire the other sites' events.
-        long timeMs = Math.min(nowMs, Instant.parse(event.time()).toEpochMilli());
+        long timeMs = Math.min(nowMs, originTimeMs);
         TaskKey task = new TaskKey(origin, event.task());
-        Double decisionMs = decisionMsByUnstartedTask.remove(task);
-        if (decisionMs != null) {
-            recordAnswer(
-                    timeMs,
-                    event.type() == EventType.STARTED ? requireNonNullElse(event.waitMs(), decisionMs) : decisionMs,
-                    null);
+        TaskProgress progress = requireNonNullElseGet(progressByTask.get(task), TaskProgress::new);
+        progressByTask.putLast(task, progress);
+        if (progressByTask.size() > MAX_TASK_COUNT) {
+            recordPlacedAnswer(progressByTask.pollFirstEntry().getValue(), timeMs, null);
         }
+        recordPlacedAnswer(progress, timeMs, event.type() == EventType.STARTED ? event.waitMs() : null);
         if (event.type() != EventType.STARTED && event.move() != null) {
-            recordDecision(task, event, event.move(), timeMs);
+            recordDecision(task, progress, event, event.move(), timeMs);
+        }
+        recordPhase(progress, event);
+        recordExecution(progress, event, originTimeMs, timeMs);
+    }
+
+    private void recordPlacedAnswer(TaskProgress progress, long timeMs, @Nullable Double waitMs) {
+        if (progress.decisionMs != null) {
+            statistics.recordAnswer(timeMs, requireNonNullElse(waitMs, progress.decisionMs), null);
+            progress.decisionMs = null;
         }
     }
 
-    private void recordDecision(TaskKey task, TaskEvent event, TaskEvent.Move move, long timeMs) {
+    private void recordDecision(
+            TaskKey task, TaskProgress progress, TaskEvent event, TaskEvent.Move move, long timeMs) {
         boolean refused = event.type() == EventType.REFUSED;
         if (REQUEST_CAUSES.contains(move.cause())) {
-            if (refused) {
-                recordAnswer(timeMs, requireNonNullElse(event.waitMs(), move.decisionMs()), event.reason());
+            if (refused || event.delay() != null) {
+                statistics.recordAnswer(timeMs, requireNonNullElse(event.waitMs(), move.decisionMs()), event.reason());
             } else {
-                decisionMsByUnstartedTask.put(task, move.decisionMs());
+                progress.decisionMs = move.decisionMs();
             }
         }
-        String from = requireNonNullElse(move.fromSite(), task.origin());
+        boolean submission = move.cause().equals(SUBMISSION_CAUSE);
         String to = refused ? null : event.site();
-        if (!from.equals(to)) {
-            entries.add(
-                    new Entry(++sequence, timeMs, task.origin(), task.id(), move.cause(), from, to, event.reason()));
+        Position position = new Position(timeMs, ++sequence);
+        if (!refused) {
+            endPreparation(progress, ABORTED_PHASE);
+            progress.lastMove = position;
+            progress.preparing = event.delay() != null;
         }
-        if (entries.size() > MAX_RETAINED_COUNT) {
-            entries.pollLast();
-        }
-        if (decisionMsByUnstartedTask.size() > MAX_RETAINED_COUNT) {
-            recordAnswer(timeMs, decisionMsByUnstartedTask.pollFirstEntry().getValue(), null);
+        if (!submission || !task.origin().equals(to)) {
+            String lastSite = submission ? task.origin() : progress.lastSite;
+            String from = move.fromSite() == null ? lastSite : move.fromSite();
+            entries.addEntry(new Entry(
+                    position, task.origin(), task.id(), move.cause(), from, to, event.reason(), event.delay(), null));
         }
     }
 
-    private void recordAnswer(long timeMs, double waitMs, @Nullable String refusalReason) {
-        recordersByPeriodS.values().forEach(recorder -> recorder.recordAnswer(timeMs, waitMs, refusalReason));
+    private void recordPhase(TaskProgress progress, TaskEvent event) {
+        switch (event.type()) {
+            case CUTOVER -> {
+                // A move between two machines of a site has no entry.
+                if (progress.preparing) {
+                    entries.updateProgress(progress.lastMove, TaskStatus.Move.CUTOVER, null);
+                }
+            }
+            case HANDED_OVER -> endPreparation(progress, null);
+            case PREPARATION_ABORTED, COMPLETED, CANCELLING, CANCELLED -> endPreparation(progress, ABORTED_PHASE);
+            default -> {}
+        }
+    }
+
+    private void endPreparation(TaskProgress progress, @Nullable String phase) {
+        if (progress.preparing) {
+            entries.updateProgress(progress.lastMove, phase, null);
+            progress.preparing = false;
+        }
+    }
+
+    private void recordExecution(TaskProgress progress, TaskEvent event, long originTimeMs, long timeMs) {
+        boolean stoppedByPlacement = event.type() == EventType.PLACED
+                && event.delay() == null
+                && event.move() != null
+                && event.move().fromSite() != null;
+        if (progress.ready && (stoppedByPlacement || event.type() == EventType.HANDED_OVER)) {
+            progress.stopMs = originTimeMs;
+            progress.ready = false;
+        }
+        switch (event.type()) {
+            case STARTED, HOST_UNREACHABLE -> {
+                progress.lastSite = event.site();
+                progress.ready = false;
+            }
+            case NOT_READY, FAILED, PENDING -> progress.ready = false;
+            case READY -> {
+                if (progress.stopMs != null) {
+                    long gapMs = Math.max(0, originTimeMs - progress.stopMs);
+                    statistics.recordServiceGap(timeMs, gapMs);
+                    entries.updateProgress(progress.preparing ? null : progress.lastMove, null, gapMs);
+                }
+                progress.lastMove = progress.preparing ? progress.lastMove : null;
+                progress.stopMs = null;
+                progress.ready = true;
+            }
+            case COMPLETED, CANCELLED -> progress.stopMs = null;
+            default -> {}
+        }
     }
 
     synchronized Feed createFeed(Query query, long nowMs) {
-        ActivityRecorder recorder = recordersByPeriodS.get(query.periodS());
-        if (recorder == null) {
-            throw new IllegalArgumentException(
-                    "period_s must be one of " + recordersByPeriodS.keySet() + ", got " + query.periodS());
-        }
-        List<Route> newMoves = entries.stream()
-                .takeWhile(entry -> entry.timeMs() > nowMs - MAX_NEW_MOVE_AGE_MS)
-                .filter(entry -> entry.sequence() > query.afterSequence() && entry.to() != null)
-                .limit(MAX_NEW_MOVE_COUNT)
-                .map(entry -> new Route(entry.from(), requireNonNull(entry.to())))
-                .toList();
+        Activity activity = statistics.summarizeActivity(query.periodS(), nowMs);
+        List<Entry> matches = entries.listEntries(query.filter(), query.before());
+        int listedCount = Math.min(matches.size(), MAX_LISTED_COUNT);
         return new Feed(
                 sequence,
-                entries.stream()
-                        .filter(entry -> matchesQuery(entry, query))
-                        .limit(MAX_LISTED_COUNT)
-                        .toList(),
-                newMoves.reversed(),
-                recorder.summarizeActivity(nowMs),
+                matches.subList(0, listedCount),
+                matches.size() - listedCount,
+                entries.listNewMoves(query.afterSequence(), nowMs),
+                activity,
+                statistics.findPeakPlacedCount(activity.startMs()),
                 lastGapMs > nowMs - query.periodS() * 1_000L);
     }
 
-    private static boolean matchesQuery(Entry entry, Query query) {
-        String site = query.site();
-        return (!query.refusalsOnly() || entry.to() == null)
-                && (site == null
-                        || site.equals(entry.origin())
-                        || site.equals(entry.from())
-                        || site.equals(entry.to()));
+    /** Lists the latest tasks whose id contains {@code text} in any letter case, and does not equal it. */
+    synchronized List<TaskKey> listPartialMatches(String text) {
+        String lowerCaseText = text.strip().toLowerCase(Locale.ROOT);
+        return progressByTask.sequencedKeySet().reversed().stream()
+                .filter(task -> !task.id().equals(text)
+                        && task.id().toLowerCase(Locale.ROOT).contains(lowerCaseText))
+                .limit(MAX_LISTED_COUNT)
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.edgebid.dashboard.monitor;
 
 import io.edgebid.api.ApiException;
+import io.edgebid.api.EventFilter;
 import io.edgebid.api.MachineListing.Machine;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.SiteStatus;
@@ -10,6 +11,7 @@ import io.edgebid.client.EventSubscription;
 import io.edgebid.client.SiteClient;
 import io.edgebid.dashboard.view.CityView.SiteError;
 import io.edgebid.dashboard.view.CityView.SiteView;
+import io.edgebid.dashboard.view.SiteDetail;
 import io.edgebid.dashboard.view.SiteLocation;
 import io.edgebid.dashboard.view.TaskSearch;
 import io.edgebid.dashboard.view.TaskView;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows one site's status and events. Thread-safe. */
 final class SiteMonitor implements AutoCloseable {
     private static final Amounts NO_AMOUNTS = new Amounts(0, 0, 0);
+    private static final long MAX_DETAIL_AGE_MS = 3_000;
     private static final long FAILURE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final SiteLocation location;
@@ -35,6 +38,8 @@ final class SiteMonitor implements AutoCloseable {
     private @Nullable SiteError error;
     private Amounts offline = NO_AMOUNTS;
     private long nextPollNanos = System.nanoTime();
+    private @Nullable CompletableFuture<SiteDetail> detail;
+    private long detailNanos;
     private boolean polling;
     private boolean closed;
     private long statusNanos = System.nanoTime();
@@ -55,7 +60,8 @@ final class SiteMonitor implements AutoCloseable {
     /** A subscription ends if the token is rejected, so each successful poll renews it if necessary. */
     private synchronized void ensureSubscription() {
         if (subscription == null && !closed) {
-            subscription = client.followEvents(cursor, EventAggregator.FILTER, this::recordEvent);
+            // Unfiltered, since a node of an older release rejects the names of newer types.
+            subscription = client.followEvents(cursor, EventFilter.ALL, this::recordEvent);
             var _ = subscription.getCompletion().whenComplete((_, _) -> clearSubscription());
         }
     }
@@ -119,29 +125,52 @@ final class SiteMonitor implements AutoCloseable {
         return new SiteView(location, status, offline, computeAgeMs(statusNanos), error, computeAgeMs(eventNanos));
     }
 
+    /** All pages share one result, since it can take a listing of every task. */
+    synchronized CompletableFuture<SiteDetail> getDetail() {
+        if (detail == null || (detail.isDone() && computeAgeMs(detailNanos) > MAX_DETAIL_AGE_MS)) {
+            detailNanos = System.nanoTime();
+            detail = CompletableFuture.supplyAsync(this::fetchDetail, Thread::startVirtualThread);
+        }
+        return detail;
+    }
+
+    private SiteDetail fetchDetail() {
+        SiteStatus site = client.getSite().join();
+        int affectedTaskCount = site.failingTaskCount()
+                + site.unreachableTaskCount()
+                + site.delayedMoveCount()
+                + site.pendingTaskCount();
+        return SiteDetail.of(
+                client.listMachines().join().machines(),
+                affectedTaskCount == 0 ? List.of() : client.listTasks().join(),
+                awaitOptionalResult(ProblemType.ROUTE_NOT_FOUND, client.listGuests())
+                        .orElse(null));
+    }
+
     /** Blocks until the site answers. A site whose last poll failed is not asked. */
     TaskSearch searchTask(String taskId) {
-        TaskSearch failure = new TaskSearch(List.of(), List.of(location.id()));
+        TaskSearch failure = new TaskSearch(List.of(), List.of(location.id()), List.of());
         if (createView().error() != null) {
             return failure;
         }
         try {
-            Optional<TaskView> task = awaitIfTaskExists(client.getTaskHistory(taskId))
+            Optional<TaskView> task = awaitOptionalResult(ProblemType.TASK_NOT_FOUND, client.getTaskHistory(taskId))
                     .map(history -> new TaskView(
                             location.id(),
-                            awaitIfTaskExists(client.getTask(taskId)).orElse(null),
+                            awaitOptionalResult(ProblemType.TASK_NOT_FOUND, client.getTask(taskId))
+                                    .orElse(null),
                             history));
-            return new TaskSearch(task.stream().toList(), List.of());
+            return new TaskSearch(task.stream().toList(), List.of(), List.of());
         } catch (CompletionException _) {
             return failure;
         }
     }
 
-    private static <T> Optional<T> awaitIfTaskExists(CompletableFuture<T> request) {
+    private static <T> Optional<T> awaitOptionalResult(ProblemType notFound, CompletableFuture<T> request) {
         try {
             return Optional.of(request.join());
         } catch (CompletionException e) {
-            if (isProblem(e.getCause(), ProblemType.TASK_NOT_FOUND)) {
+            if (isProblem(e.getCause(), notFound)) {
                 return Optional.empty();
             }
             throw e;

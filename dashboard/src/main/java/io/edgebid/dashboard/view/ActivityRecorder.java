@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates answers into the latest {@code bucketCount} time buckets, in memory independent of their rate. */
@@ -27,12 +26,17 @@ public final class ActivityRecorder {
 
     /** {@code refusalReason} is null for a placement. */
     public void recordAnswer(long timeMs, double waitMs, @Nullable String refusalReason) {
-        bucketsByIndex
-                .computeIfAbsent(Math.floorDiv(timeMs, bucketMs), _ -> new Bucket())
-                .recordAnswer(Math.clamp(waitMs, 0, Integer.MAX_VALUE), refusalReason);
-        while (bucketsByIndex.firstKey() <= bucketsByIndex.lastKey() - bucketCount) {
-            bucketsByIndex.pollFirstEntry();
-        }
+        getBucket(timeMs).recordAnswer(Math.clamp(waitMs, 0, Integer.MAX_VALUE), refusalReason);
+    }
+
+    public void recordServiceGap(long timeMs, long gapMs) {
+        getBucket(timeMs).serviceGaps.recordDuration((double) gapMs);
+    }
+
+    private Bucket getBucket(long timeMs) {
+        Bucket bucket = bucketsByIndex.computeIfAbsent(Math.floorDiv(timeMs, bucketMs), _ -> new Bucket());
+        bucketsByIndex.headMap(bucketsByIndex.lastKey() - bucketCount, true).clear();
+        return bucket;
     }
 
     /** Returns the period whose last bucket contains {@code endMs}. */
@@ -55,21 +59,21 @@ public final class ActivityRecorder {
                 statistics,
                 total.computeStatistics(),
                 waitBins,
-                total.refusalsByReason);
+                total.refusalsByReason,
+                total.serviceGaps.computePercentiles());
     }
 
     private static final class Bucket {
-        /** Two significant digits: a percentile is at most 1% too high. */
-        private final Histogram waitsUs = new Histogram(2);
+        private final DurationHistogram waits = new DurationHistogram();
+        private final DurationHistogram serviceGaps = new DurationHistogram();
+
         /** Counted exactly, so that no late answer is rounded into the deadline. */
         private final long[] binCounts = new long[WAIT_LIMITS_MS.length];
 
         private final Map<String, Long> refusalsByReason = new TreeMap<>();
-        private double maxWaitMs;
 
         void recordAnswer(double waitMs, @Nullable String refusalReason) {
-            waitsUs.recordValue(Math.round(waitMs * 1_000));
-            maxWaitMs = Math.max(maxWaitMs, waitMs);
+            waits.recordDuration(waitMs);
             int binIndex = 0;
             while (waitMs > WAIT_LIMITS_MS[binIndex]) {
                 binIndex++;
@@ -81,8 +85,8 @@ public final class ActivityRecorder {
         }
 
         void addBucket(Bucket other) {
-            waitsUs.add(other.waitsUs);
-            maxWaitMs = Math.max(maxWaitMs, other.maxWaitMs);
+            waits.addHistogram(other.waits);
+            serviceGaps.addHistogram(other.serviceGaps);
             for (int index = 0; index < binCounts.length; index++) {
                 binCounts[index] += other.binCounts[index];
             }
@@ -91,16 +95,9 @@ public final class ActivityRecorder {
 
         Activity.Statistics computeStatistics() {
             long refusedCount = refusalsByReason.values().stream().reduce(0L, Long::sum);
+            Activity.Percentiles waitMs = waits.computePercentiles();
             return new Activity.Statistics(
-                    waitsUs.getTotalCount() - refusedCount,
-                    refusedCount,
-                    computePercentileMs(50),
-                    computePercentileMs(99),
-                    maxWaitMs);
-        }
-
-        private double computePercentileMs(double percentile) {
-            return Math.min(maxWaitMs, waitsUs.getValueAtPercentile(percentile) / 1e3);
+                    waitMs.count() - refusedCount, refusedCount, waitMs.p50(), waitMs.p99(), waitMs.max());
         }
     }
 }

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that {@link DashboardServer} has admitted. */
 record DashboardRoutes(CityMonitor monitor, Map<String, SiteAction> actionsByLabel) {
@@ -22,30 +23,48 @@ record DashboardRoutes(CityMonitor monitor, Map<String, SiteAction> actionsByLab
         }
     }
 
+    record ActionView(String label, @Nullable String disabledReason) {}
+
     /** Throws {@link IllegalArgumentException} for an invalid parameter. */
     Response routeRequest(String method, URI uri) throws IOException, InterruptedException {
         QueryStringDecoder query = new QueryStringDecoder(uri);
         String route = method + " " + query.rawPath();
         return switch (route) {
-            case "GET /api/city" ->
-                Response.createJson(monitor.createView(new CityView.Query(
-                        Integer.parseInt(getParameter(query, "period_s")),
-                        findParameter(query, "after").map(Long::parseLong).orElse(Long.MAX_VALUE),
-                        findParameter(query, "site").orElse(null),
-                        findParameter(query, "refusals_only")
-                                .map(Boolean::parseBoolean)
-                                .orElse(false))));
+            case "GET /api/city" -> Response.createJson(monitor.createView(parseCityQuery(query)));
+            case "GET /api/site" -> Response.createJson(monitor.fetchSiteDetail(getParameter(query, "id")));
             case "GET /api/task" ->
-                Response.createJson(monitor.searchTask(
-                        getParameter(query, "id"),
-                        findParameter(query, "origin").orElse(null)));
-            case "GET /api/actions" -> Response.createJson(actionsByLabel.keySet());
+                Response.createJson(monitor.searchTask(getParameter(query, "id"), listParameters(query, "origin")));
+            case "GET /api/actions" -> Response.createJson(listActions(getParameter(query, "site")));
             case "POST /api/actions" -> applyAction(getParameter(query, "label"), getParameter(query, "site"));
             default ->
                 Assets.findAsset(route.equals("GET /") ? "index.html" : route.replaceFirst("^GET /", ""))
                         .map(asset -> new Response(200, asset.contentType(), asset.text()))
                         .orElseGet(() -> Response.createError(404, "no route matches " + route));
         };
+    }
+
+    private static CityView.Query parseCityQuery(QueryStringDecoder query) {
+        return new CityView.Query(
+                Integer.parseInt(getParameter(query, "period_s")),
+                findParameter(query, "after").map(Long::parseLong).orElse(Long.MAX_VALUE),
+                new CityView.EntryFilter(
+                        findParameter(query, "site").orElse(null),
+                        listParameters(query, "cause"),
+                        findParameter(query, "refusals_only")
+                                .map(Boolean::parseBoolean)
+                                .orElse(false)),
+                findParameter(query, "before_ms")
+                        .map(timeMs -> new CityView.Position(
+                                Long.parseLong(timeMs), Long.parseLong(getParameter(query, "before_sequence"))))
+                        .orElse(null));
+    }
+
+    private List<ActionView> listActions(String siteId) {
+        return actionsByLabel.entrySet().stream()
+                .map(action -> new ActionView(
+                        action.getKey(),
+                        action.getValue().findDisabledReason(siteId).orElse(null)))
+                .toList();
     }
 
     private Response applyAction(String label, String siteId) throws IOException, InterruptedException {
@@ -56,7 +75,11 @@ record DashboardRoutes(CityMonitor monitor, Map<String, SiteAction> actionsByLab
     }
 
     private static Optional<String> findParameter(QueryStringDecoder query, String name) {
-        return query.parameters().getOrDefault(name, List.of()).stream().findFirst();
+        return listParameters(query, name).stream().findFirst();
+    }
+
+    private static List<String> listParameters(QueryStringDecoder query, String name) {
+        return query.parameters().getOrDefault(name, List.of());
     }
 
     private static String getParameter(QueryStringDecoder query, String name) {

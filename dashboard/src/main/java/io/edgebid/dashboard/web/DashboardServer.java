@@ -93,7 +93,9 @@ public final class DashboardServer implements AutoCloseable {
         }
         URI uri = removeSecret(target.getRawPath() + (target.getRawQuery() == null ? "" : "?" + target.getRawQuery()));
         if (uri == null) {
-            return Response.createError(403, "use the URL that the dashboard printed; it changes at each start");
+            return Response.createError(
+                    403,
+                    "This URL is not the dashboard's, which changes at each start. Open the one that 'edgebid dashboard' or 'edgebid demo' printed last.");
         }
         if (isCrossOrigin(exchange, host, uri)) {
             return Response.createError(403, "the request must come from a page of http://" + host);
@@ -102,7 +104,9 @@ public final class DashboardServer implements AutoCloseable {
             return routes.routeRequest(exchange.getRequestMethod(), uri);
         } catch (IllegalArgumentException e) {
             return Response.createError(400, String.valueOf(e.getMessage()));
-        } catch (IOException | InterruptedException | RuntimeException e) {
+        } catch (IOException e) {
+            return Response.createError(502, String.valueOf(e.getMessage()));
+        } catch (InterruptedException | RuntimeException e) {
             return Response.createError(500, e.toString());
         }
     }

@@ -1,6 +1,7 @@
 package io.edgebid.dashboard.web;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** A button that changes one site. Only the demo has any. */
 @FunctionalInterface
@@ -11,4 +12,9 @@ public interface SiteAction {
      * @throws IllegalArgumentException if the action does not apply to {@code siteId} now
      */
     String applyTo(String siteId) throws IOException, InterruptedException;
+
+    /** Returns why the action does not apply to {@code siteId} now. */
+    default Optional<String> findDisabledReason(String siteId) {
+        return Optional.empty();
+    }
 }

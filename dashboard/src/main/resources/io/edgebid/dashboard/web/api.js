@@ -3,26 +3,55 @@
 const POLL_TIMEOUT_MS = 5000;
 const TIMEOUT_MS = 30_000;
 
-/** @type {(method: string, path: string, parameters?: Record<string, string | number | boolean | null>, timeoutMs?: number) => Promise<any>} */
-const requestJson = async (method, path, parameters = {}, timeoutMs = TIMEOUT_MS) => {
+/** The server answered, with an error. */
+export class ResponseError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @typedef {Record<string, string | string[] | number | boolean | null>} QueryParameters */
+
+/** @type {(method: string, path: string, parameters: QueryParameters, timeoutMs?: number) => Promise<any>} */
+const requestJson = async (method, path, parameters, timeoutMs = TIMEOUT_MS) => {
   const query = new URLSearchParams();
-  for (const [name, value] of Object.entries(parameters)) if (value !== null) query.set(name, String(value));
+  for (const [name, values] of Object.entries(parameters)) {
+    for (const value of [values ?? []].flat()) query.append(name, String(value));
+  }
   const response = await fetch(`api/${path}?${query}`, { method, signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new ResponseError(response.status, await response.text());
   return response.json();
 };
 
-/** @type {(query: {period_s: string, after: number | null, site: string | null, refusals_only: boolean}) => Promise<CityView>} */
+/** @type {(query: QueryParameters) => Promise<CityView>} */
 export const fetchCity = (query) => requestJson("GET", "city", query, POLL_TIMEOUT_MS);
 
-/** @type {(id: string, origin: string | null) => Promise<TaskSearch>} */
-export const searchTask = (id, origin) => requestJson("GET", "task", { id, origin });
+/** @type {(id: string) => Promise<SiteDetail>} */
+export const fetchSiteDetail = (id) => requestJson("GET", "site", { id });
 
-/** @type {() => Promise<string[]>} */
-export const listActions = () => requestJson("GET", "actions");
+/**
+ * Asks every site if origins is empty.
+ * @type {(id: string, origins: string[]) => Promise<TaskSearch>}
+ */
+export const searchTask = (id, origins) => requestJson("GET", "task", { id, origin: origins });
+
+/** @type {(site: string) => Promise<ActionView[]>} */
+export const listActions = (site) => requestJson("GET", "actions", { site });
 
 /** @type {(label: string, site: string) => Promise<string>} */
 export const applyAction = (label, site) => requestJson("POST", "actions", { label, site });
 
 /** @param {unknown} error */
-export const describeError = (error) => (error instanceof Error ? error.message : String(error));
+export const isUrlExpired = (error) => error instanceof ResponseError && error.status === 403;
+
+/** @param {unknown} error */
+export function describeError(error) {
+  if (isUrlExpired(error)) return "The dashboard was restarted, and its URL has changed. Open the one that it printed.";
+  if (error instanceof ResponseError) return error.message;
+  return "The dashboard server does not answer. Check your SSH tunnel, or run 'edgebid dashboard' again and open its new URL.";
+}

@@ -13,11 +13,14 @@ const RESOURCES = [
 /** @typedef {Record<"capacity" | "committed" | "held" | "offline", Amounts>} Usage */
 
 /**
- * Returns the committed and held share of the fullest resource, of the capacity that is not offline.
+ * Returns the fullest resource, with its committed and held share of the capacity that is not offline.
  * @param {Usage} usage
  */
-export const computeLoad = ({ capacity, committed, held, offline }) =>
-  Math.max(...RESOURCES.map(({ key }) => (committed[key] + held[key]) / (capacity[key] - offline[key] || 1)));
+export const findFullestResource = ({ capacity, committed, held, offline }) =>
+  RESOURCES.map(({ key, label }) => ({
+    label,
+    load: (committed[key] + held[key]) / (capacity[key] - offline[key] || 1),
+  })).reduce((fullest, resource) => (resource.load > fullest.load ? resource : fullest));
 
 /** @param {[className: string, fraction: number][]} segments */
 export function createMeter(segments) {

@@ -1,21 +1,23 @@
 // The entry point of the dashboard: polls the server, holds the user's selection and updates each panel.
 
-import { describeError, fetchCity } from "./api.js";
+import { describeError, fetchCity, isUrlExpired } from "./api.js";
 import { drawAnswerChart, drawCountBars, drawWaitChart } from "./charts.js";
-import { addDemoControls, showDemoSites } from "./demo-controls.js";
+import { describeRefusal } from "./codes.js";
+import { disableDemoControls, refreshDemoControls } from "./demo-controls.js";
+import { followFragment } from "./dialog.js";
 import { createId, getElement, setAttributes, updateChildren } from "./dom.js";
-import { showFeed } from "./feed.js";
-import { formatClockTime, formatPercent } from "./format.js";
+import { getFeedQuery, showFeed, showNewestPage } from "./feed.js";
+import { formatClockTime, formatPercent, formatZonedTime } from "./format.js";
+import { formatTaskUrl } from "./links.js";
 import { CityMap } from "./map.js";
 import { showOverview } from "./overview.js";
-import { assessSite } from "./site-health.js";
+import { computeSiteHealth } from "./site-health.js";
 import { showSiteDetail, showSiteList } from "./site-panel.js";
-import { openTask } from "./task-dialog.js";
-/** @import { AssessedSite } from "./site-health.js" */
+/** @import { SiteHealth } from "./site-health.js" */
 
 const POLL_INTERVAL_MS = 500;
 
-const [period, refusalsOnly, siteFilter, taskId] = ["period", "refusals-only", "site-filter", "task-id"].map(
+const [period, siteFilter, taskId] = ["period", "site-filter", "task-id"].map(
   (id) => /** @type {HTMLInputElement} */ (getElement(id)),
 );
 const map = new CityMap(getElement("map"), getElement("map-legend"), selectSite);
@@ -23,40 +25,43 @@ const map = new CityMap(getElement("map"), getElement("map-legend"), selectSite)
 let city = null;
 /** @type {string | null} */
 let selectedId = null;
+let canRetry = true;
 
 /** @param {string | null} siteId */
 function selectSite(siteId) {
+  if (siteId !== selectedId) showNewestPage();
   selectedId = siteId;
   showCity();
 }
 
-/** @param {AssessedSite} site */
-const createMapSite = ({ location, status, load, conditions }) => ({
+/** @param {SiteHealth} site */
+const createMapSite = ({ location, status, load, fullestResource, conditions }) => ({
   location,
   load,
   slotCount: status?.capacity.accelerator_slots ?? 0,
   badge: conditions[0],
   description: [
-    ...(load === null ? [] : [`Load ${formatPercent(load)}`]),
+    ...(load === null ? [] : [`${fullestResource} ${formatPercent(load)}`]),
     ...conditions.map(({ label }) => label),
   ].join(" · "),
 });
 
 function showCity() {
   if (!city) return;
-  const { activity, entries } = city.feed;
-  const sites = city.sites.map(assessSite);
+  const { activity } = city.feed;
+  const sites = city.sites.map(computeSiteHealth);
   // The charts read their size, so they come before the changes that invalidate the layout.
   drawWaitChart(getElement("wait-chart"), activity, formatClockTime);
   drawAnswerChart(getElement("answer-chart"), activity, formatClockTime);
-  drawCountBars(getElement("refusals"), activity.refusals_by_reason, "No refusals");
+  drawCountBars(getElement("refusals"), activity.refusals_by_reason, "No refusals", describeRefusal);
   document.title = `${city.name ?? "City"} · edgebid`;
   updateChildren(getElement("subject"), createId(city.name ?? "City"));
-  showOverview(sites, activity);
+  showOverview(sites, city.feed);
   showSiteList(sites, siteFilter.value, selectedId, selectSite);
   showSiteDetail(sites.find((site) => site.location.id === selectedId));
-  showFeed(entries, selectedId, refusalsOnly.checked);
-  showDemoSites(sites, selectedId);
+  showFeed(city.feed, selectedId);
+  refreshDemoControls(sites, selectedId, selectSite);
+  updateChildren(getElement("clock"), formatZonedTime(city.time_ms));
   map.showSites(sites.map(createMapSite), selectedId);
 }
 
@@ -75,14 +80,13 @@ async function refreshCity() {
       period_s: period.value,
       after: city?.feed.sequence ?? null,
       site: selectedId,
-      refusals_only: refusalsOnly.checked,
+      ...getFeedQuery(),
     });
   } catch (error) {
-    const age = city ? ` Showing data from ${formatClockTime(city.time_ms)}.` : "";
-    return showConnection(
-      false,
-      `The dashboard server does not answer (${describeError(error)}); retrying.${age} Placement does not depend on it.`,
-    );
+    const age = city ? ` The data below is from ${formatZonedTime(city.time_ms)}.` : "";
+    canRetry = !isUrlExpired(error);
+    disableDemoControls();
+    return showConnection(false, `${describeError(error)}${age} Placement does not depend on the dashboard.`);
   }
   showCity();
   showConnection(
@@ -99,7 +103,7 @@ async function pollCity() {
   try {
     if (!document.hidden) await refreshCity();
   } finally {
-    setTimeout(pollCity, POLL_INTERVAL_MS);
+    if (canRetry) setTimeout(pollCity, POLL_INTERVAL_MS);
   }
 }
 
@@ -107,7 +111,9 @@ siteFilter.oninput = window.onresize = showCity;
 getElement("site-close").onclick = () => selectSite(null);
 getElement("task-search").onsubmit = (event) => {
   event.preventDefault();
-  openTask(taskId.value, null);
+  // Otherwise the focus returns here when the dialog closes, and the shortcuts stay off.
+  taskId.blur();
+  location.hash = formatTaskUrl(taskId.value);
 };
 document.onkeydown = (event) => {
   if (document.querySelector("dialog[open], input[type=search]:focus")) return;
@@ -117,5 +123,5 @@ document.onkeydown = (event) => {
     taskId.select();
   }
 };
-addDemoControls(selectSite).then(showCity);
+followFragment();
 pollCity();

@@ -43,26 +43,38 @@ export function getElement(id) {
 }
 
 /**
- * Replaces the children only if they differ, which keeps text selections and avoids a layout.
- * @type {(parent: Element, ...children: Child[]) => void}
+ * Changes only the descendants that differ, which keeps the focus, text selections and scroll positions.
+ * @type {(parent: Node, ...children: Child[]) => void}
  */
 export const updateChildren = (parent, ...children) => {
-  const updated = /** @type {Element} */ (parent.cloneNode(false));
-  updated.append(...children);
-  if (!updated.isEqualNode(parent)) parent.replaceChildren(...updated.childNodes);
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+  children.forEach((child, index) => {
+    const [current, updated] = [parent.childNodes[index], typeof child === "string" ? new Text(child) : child];
+    if (!current) parent.appendChild(updated);
+    else if (current.isEqualNode(updated)) return;
+    else if (current.cloneNode().isEqualNode(updated.cloneNode())) updateChildren(current, ...updated.childNodes);
+    else current.replaceWith(updated);
+  });
 };
 
 /** @param {[string, Child][]} rows */
 export const createDefinitionList = (rows) =>
   createHtml("dl", {}, ...rows.flatMap(([term, value]) => [createHtml("dt", {}, term), createHtml("dd", {}, value)]));
 
-/** @type {(headings: string[], rows: Child[][]) => HTMLElement} */
+/**
+ * Scrolls sideways where it does not fit.
+ * @type {(headings: string[], rows: Child[][]) => HTMLElement}
+ */
 export const createTable = (headings, rows) =>
   createHtml(
-    "table",
-    {},
-    createHtml("tr", {}, ...headings.map((heading) => createHtml("th", { scope: "col" }, heading))),
-    ...rows.map((cells) => createHtml("tr", {}, ...cells.map((cell) => createHtml("td", {}, cell)))),
+    "div",
+    { class: "table" },
+    createHtml(
+      "table",
+      {},
+      createHtml("tr", {}, ...headings.map((heading) => createHtml("th", { scope: "col" }, heading))),
+      ...rows.map((cells) => createHtml("tr", {}, ...cells.map((cell) => createHtml("td", {}, cell)))),
+    ),
   );
 
 /** @type {(label: string, value: string, detail: string, tone?: Tone) => HTMLElement} */

@@ -3,6 +3,7 @@
 const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const DECIMAL_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const CLOCK_FORMAT = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" });
+const ZONED_FORMAT = new Intl.DateTimeFormat("en", { timeStyle: "long", hourCycle: "h23" });
 
 /** @param {number} count */
 export const formatCount = (count) => COUNT_FORMAT.format(count);
@@ -27,6 +28,9 @@ export function formatDuration(durationMs) {
 
 /** @param {number} timeMs Unix time */
 export const formatClockTime = (timeMs) => CLOCK_FORMAT.format(timeMs);
+
+/** @param {number} timeMs Unix time */
+export const formatZonedTime = (timeMs) => ZONED_FORMAT.format(timeMs);
 
 /** @param {string} code such as no_capacity */
 export const formatCode = (code) => code.replaceAll("_", " ");

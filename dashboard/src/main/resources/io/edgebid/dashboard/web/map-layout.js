@@ -4,6 +4,8 @@ const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 const KILOMETERS_PER_DEGREE = 111.2;
 export const MAX_SITES_ON_CIRCLE = 12;
 const SEPARATION_PASS_COUNT = 40;
+const LABEL_CHARACTER_WIDTH = 7;
+const LABEL_HEIGHT = 14;
 
 /**
  * @param {SiteLocation[]} locations
@@ -15,9 +17,11 @@ export function computeLayout(locations, width, height) {
   const maxRadius = Math.max(2, Math.min(34, (0.2 * Math.min(width, height)) / Math.sqrt(locations.length)));
   const projected = projectCoordinates(locations);
   const points = projected ?? arrangeByDistrict(locations, width / height);
-  const padding = 2 * maxRadius + 4;
+  const padding = Math.max(2 * maxRadius + 4, 2 * LABEL_HEIGHT);
   const scale = fitPoints(points, width, height, padding);
-  separatePoints(points, 2.3 * maxRadius, width, height, padding);
+  // A small city has room for a label under every site.
+  const minDistance = 2.3 * maxRadius + (points.length <= MAX_SITES_ON_CIRCLE ? 2 * LABEL_HEIGHT : 0);
+  separatePoints(points, minDistance, width, height, padding);
   return { points, maxRadius, pixelsPerKilometer: projected && scale };
 }
 
@@ -105,4 +109,32 @@ const separatePoints = (points, minDistance, width, height, padding) => {
       point.y = Math.max(padding, Math.min(height - padding, point.y));
     });
   }
+};
+
+/**
+ * Returns the indexes of the sites whose label fits below them. A label with a priority may cover another site.
+ * @type {(points: Point[], radius: number, labels: {length: number, priority: number}[]) => Set<number>}
+ */
+export const selectLabels = (points, radius, labels) => {
+  const boxes = points.map(({ x, y }, index) => ({
+    index,
+    x,
+    y: y + radius + LABEL_HEIGHT / 2,
+    halfWidth: (labels[index].length * LABEL_CHARACTER_WIDTH) / 2,
+    priority: labels[index].priority,
+  }));
+  /** @type {typeof boxes} */
+  const selected = [];
+  for (const box of boxes.sort((left, right) => right.priority - left.priority)) {
+    const coversLabel = selected.some(
+      ({ x, y, halfWidth }) => Math.abs(x - box.x) < box.halfWidth + halfWidth && Math.abs(y - box.y) < LABEL_HEIGHT,
+    );
+    const coversSite = points.some(
+      ({ x, y }, index) =>
+        index !== box.index &&
+        Math.hypot(Math.max(0, Math.abs(x - box.x) - box.halfWidth), y - box.y) < radius + LABEL_HEIGHT / 2,
+    );
+    if (!coversLabel && (box.priority > 0 || !coversSite)) selected.push(box);
+  }
+  return new Set(selected.map(({ index }) => index));
 };

@@ -2,12 +2,13 @@
 
 import { createHtml, createId, createSpan, createSvg, setAttributes, updateChildren } from "./dom.js";
 import { formatDecimal, formatPercent } from "./format.js";
-import { MAX_SITES_ON_CIRCLE, computeLayout } from "./map-layout.js";
+import { MAX_SITES_ON_CIRCLE, computeLayout, selectLabels } from "./map-layout.js";
 import { MoveLayer } from "./map-moves.js";
 
 /** The lower limit of each color of the load scale. */
 const LOAD_LIMITS = [0, 0.5, 0.7, 0.85, 0.95];
-const MIN_LABELED_RADIUS = 26;
+const MIN_PERCENT_RADIUS = 15;
+const MAX_LABEL_LENGTH = 18;
 
 /**
  * @typedef {object} MapSite
@@ -24,7 +25,11 @@ export const getLoadClass = (load) =>
 
 /** @type {(name: string, x: number, y: number) => SVGElement} */
 const createLabel = (name, x, y) =>
-  createSvg("text", { class: "name", x, y }, name.length > 18 ? `${name.slice(0, 17)}…` : name);
+  createSvg(
+    "text",
+    { class: "name", x, y },
+    name.length > MAX_LABEL_LENGTH ? `${name.slice(0, MAX_LABEL_LENGTH - 1)}…` : name,
+  );
 
 export class CityMap {
   /** @type {MapSite[]} */
@@ -36,6 +41,7 @@ export class CityMap {
   /** @type {string | null} */
   #selectedId = null;
   #maxRadius = 0;
+  #hoveredIndex = -1;
   #svg = createSvg("svg", { role: "img", "aria-label": "Map of the sites, colored by load" });
   #tooltip = createHtml("div", { class: "tooltip", hidden: "" });
   #scale = createSpan("map-scale muted");
@@ -59,7 +65,11 @@ export class CityMap {
         ),
       ),
     );
-    this.#svg.onclick = (event) => event.target === this.#svg && selectSite(null);
+    this.#svg.onclick = (event) => {
+      if (event.target !== this.#svg) return;
+      this.#showTooltip(-1);
+      selectSite(null);
+    };
     new ResizeObserver(this.#layOutSites).observe(container);
     matchMedia("(prefers-color-scheme: dark)").addEventListener("change", this.#layOutSites);
   }
@@ -88,8 +98,7 @@ export class CityMap {
     this.#maxRadius = maxRadius;
     this.#points = new Map(points.map((point, index) => [locations[index].id, point]));
     this.#svg.replaceChildren(...points.map(this.#createMarker));
-    if (pixelsPerKilometer === null && maxRadius < MIN_LABELED_RADIUS && points.length > MAX_SITES_ON_CIRCLE)
-      this.#addDistrictLabels(points);
+    if (pixelsPerKilometer === null && points.length > MAX_SITES_ON_CIRCLE) this.#addDistrictLabels(points);
     this.#updateMarkers();
     this.#showScale(pixelsPerKilometer);
     this.showFlows(this.#flows);
@@ -99,8 +108,9 @@ export class CityMap {
   #createMarker = (point, index) => {
     const marker = createSvg("g", { class: "marker", transform: `translate(${point.x},${point.y})` });
     marker.onclick = () => this.selectSite(this.#sites[index].location.id);
-    marker.onpointerenter = () => this.#showTooltip(this.#sites[index], point);
-    marker.onpointerleave = () => (this.#tooltip.hidden = true);
+    marker.onpointerenter = () => this.#showTooltip(index);
+    // After a touch the tooltip stays, until the next one.
+    marker.onpointerleave = (event) => void (event.pointerType === "mouse" && this.#showTooltip(-1));
     // The circle is never replaced, since a click needs the same element at its start and its end.
     marker.append(createSvg("circle"), createSvg("g"));
     return marker;
@@ -117,17 +127,26 @@ export class CityMap {
 
   #updateMarkers() {
     const maxSlotCount = Math.max(1, ...this.#sites.map((site) => site.slotCount));
+    const labeledIndexes = selectLabels(
+      [...this.#points.values()],
+      this.#maxRadius,
+      this.#sites.map(({ location: { id }, badge }) => ({
+        length: Math.min(id.length, MAX_LABEL_LENGTH),
+        priority: id === this.#selectedId ? 2 : Number(Boolean(badge)),
+      })),
+    );
+    this.#showTooltip(this.#hoveredIndex);
     this.#sites.forEach(({ location, slotCount, load, badge }, index) => {
       const [circle, decorations] = this.#svg.children[index].children;
       const radius = this.#maxRadius * Math.max(0.55, Math.sqrt(slotCount / maxSlotCount));
       const parts = [];
       if (location.id === this.#selectedId) parts.push(createSvg("circle", { class: "selection", r: radius + 4 }));
-      if (this.#maxRadius >= MIN_LABELED_RADIUS) {
+      if (radius >= MIN_PERCENT_RADIUS) {
         parts.push(
           createSvg("text", { class: `percent ${getLoadClass(load)}` }, load === null ? "?" : formatPercent(load)),
-          createLabel(location.id, 0, radius + 14),
         );
       }
+      if (labeledIndexes.has(index)) parts.push(createLabel(location.id, 0, radius + 9));
       if (badge) {
         const attributes = { class: `badge ${badge.tone}`, transform: `translate(${0.8 * radius},${-0.8 * radius})` };
         parts.push(
@@ -144,14 +163,18 @@ export class CityMap {
     });
   }
 
-  /** @type {(site: MapSite, point: Point) => void} */
-  #showTooltip = (site, point) => {
+  /** @param {number} hoveredIndex -1 for no site */
+  #showTooltip = (hoveredIndex) => {
+    this.#hoveredIndex = hoveredIndex;
+    const site = this.#sites[hoveredIndex];
+    const point = site && this.#points.get(site.location.id);
+    this.#tooltip.hidden = !point;
+    if (!site || !point) return;
     const [isLeft, isAbove] = [point.x > this.container.clientWidth / 2, point.y > this.container.clientHeight / 2];
-    this.#tooltip.replaceChildren(createId(site.location.id), createSpan("muted", site.description));
+    updateChildren(this.#tooltip, createId(site.location.id), createSpan("muted", site.description));
     this.#tooltip.style.left = `${point.x + (isLeft ? -1 : 1) * this.#maxRadius}px`;
     this.#tooltip.style.top = `${point.y}px`;
     this.#tooltip.style.translate = `${isLeft ? -100 : 0}% ${isAbove ? -100 : 0}%`;
-    this.#tooltip.hidden = false;
   };
 
   /** @param {number | null} pixelsPerKilometer */

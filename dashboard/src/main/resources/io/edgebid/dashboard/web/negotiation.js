@@ -1,7 +1,8 @@
 // One negotiation, round by round: which sites were asked, when, and what each replied.
 
+import { describeDecline, describeShortage } from "./codes.js";
 import { createHtml, createId, createSpan, createTable } from "./dom.js";
-import { formatCode, formatCount, formatDecimal, formatDuration, formatPercent } from "./format.js";
+import { formatDecimal, formatDuration, formatPercent } from "./format.js";
 
 /** @type {Record<Offer["result"], [Tone, string]>} */
 const RESULTS = {
@@ -30,7 +31,11 @@ function createOfferTable({ offers, decision_ms: decisionMs }) {
         createId(offer.site),
         formatDuration(offer.rtt_ms),
         createSpan(`pill ${tone}`, label),
-        formatCode(offer.reason ?? (offer.price === undefined ? "" : `price ${formatDecimal(offer.price)}`)),
+        offer.reason
+          ? describeDecline(offer.reason)
+          : offer.price === undefined
+            ? ""
+            : `price ${formatDecimal(offer.price)}`,
         bar,
       ];
     });
@@ -44,12 +49,15 @@ function createOfferTable({ offers, decision_ms: decisionMs }) {
 /** @param {Candidate[]} candidates */
 const createCandidateTable = (candidates) =>
   createTable(
-    ["Nearest sites", "Round trip", "Why not", "Available / required"],
-    candidates.map(({ site, rtt_ms: rttMs, reason, required, available = 0 }) => [
+    ["Nearest sites", "Round trip", "Why not"],
+    candidates.map(({ site, rtt_ms: rttMs, reason, shortages = [] }) => [
       createId(site),
       rttMs === undefined ? "–" : formatDuration(rttMs),
-      formatCode(reason),
-      required === undefined ? "–" : `${formatCount(available)} / ${formatCount(required)}`,
+      createSpan(
+        "",
+        describeDecline(reason),
+        ...shortages.map((shortage) => createHtml("p", { class: "muted" }, describeShortage(shortage))),
+      ),
     ]),
   );
 

@@ -1,12 +1,12 @@
 // The top row: site health, city capacity and the period's totals.
 
 import { createCapacityRows } from "./capacity.js";
-import { ANSWER_DEADLINE_MS, countAnswers } from "./charts.js";
+import { ANSWER_DEADLINE_MS, countAnswers, createDurationFigure } from "./charts.js";
 import { createFigure, createSpan, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatDecimal, formatDuration, formatPercent } from "./format.js";
-/** @import { AssessedSite } from "./site-health.js" */
+import { formatCount, formatPercent, formatQuantity } from "./format.js";
+/** @import { SiteHealth } from "./site-health.js" */
 
-/** @param {AssessedSite[]} sites */
+/** @param {SiteHealth[]} sites */
 function createHealthFigure(sites) {
   /** @param {Tone} tone */
   const countSites = (tone) => sites.filter((site) => site.conditions[0]?.tone === tone).length;
@@ -26,36 +26,37 @@ function createHealthFigure(sites) {
   );
 }
 
-/** @param {Activity} activity */
-function createActivityFigures({ total, buckets, bucket_ms: bucketMs }) {
+/** @param {Feed} feed */
+function createActivityFigures({ activity: { total, service_gap_ms: serviceGap }, peak_placed_count: peakCount }) {
   const answerCount = countAnswers(total);
-  const peakRate = (1000 * Math.max(...buckets.map((bucket) => bucket.placed_count))) / bucketMs;
+  const wait = { count: answerCount, p50: total.p50_ms, p99: total.p99_ms, max: total.max_ms };
   /** @param {string} detail */
   const selectDetail = (detail) => (answerCount ? detail : "No requests");
   return [
-    createFigure("Placed", formatCount(total.placed_count), selectDetail(`Peak ${formatDecimal(peakRate)} per second`)),
+    createFigure("Placed", formatCount(total.placed_count), selectDetail(`Peak ${formatCount(peakCount)}/s`)),
     createFigure(
       "Refused",
       formatCount(total.refused_count),
       selectDetail(`${formatPercent(total.refused_count / answerCount, 1)} of requests`),
       total.refused_count ? "warning" : "neutral",
     ),
-    createFigure(
-      "Wait, p99",
-      answerCount ? formatDuration(total.p99_ms) : "–",
-      selectDetail(`p50 ${formatDuration(total.p50_ms)}, max ${formatDuration(total.max_ms)}`),
-      total.p99_ms > ANSWER_DEADLINE_MS ? "critical" : "neutral",
-    ),
+    createDurationFigure("Wait", wait, total.p99_ms > ANSWER_DEADLINE_MS),
+    createDurationFigure("Service gap", serviceGap),
   ];
 }
 
-/** @type {(sites: AssessedSite[], activity: Activity) => void} */
-export const showOverview = (sites, activity) => {
-  const usages = sites.flatMap(({ status, error, offline }) => (status && !error ? [{ ...status, offline }] : []));
+/** @type {(sites: SiteHealth[], feed: Feed) => void} */
+export const showOverview = (sites, feed) => {
+  const usages = sites.flatMap(({ status, load, offline }) =>
+    status && load !== null ? [{ ...status, offline }] : [],
+  );
+  const unknownCount = sites.length - usages.length;
+  getElement("capacity-scope").hidden = unknownCount === 0;
+  updateChildren(getElement("capacity-scope"), `without ${formatQuantity(unknownCount, "silent site")}`);
   updateChildren(getElement("health"), createHealthFigure(sites));
   updateChildren(
     getElement("capacity"),
     usages.length ? createCapacityRows(usages) : createSpan("muted", "Unknown until a site answers"),
   );
-  updateChildren(getElement("figures"), ...createActivityFigures(activity));
+  updateChildren(getElement("figures"), ...createActivityFigures(feed));
 };

@@ -1,6 +1,14 @@
 // The entry point of report.html, which shows the run that is embedded in it.
 
-import { ANSWER_DEADLINE_MS, drawAnswerChart, drawCountBars, drawWaitChart, drawWaitDistribution } from "./charts.js";
+import {
+  ANSWER_DEADLINE_MS,
+  createDurationFigure,
+  drawAnswerChart,
+  drawCountBars,
+  drawWaitChart,
+  drawWaitDistribution,
+} from "./charts.js";
+import { describeCause, describeDecline, describeRefusal } from "./codes.js";
 import { createFigure, createHtml, createId, createSpan, createTable, getElement } from "./dom.js";
 import { formatCode, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
 import { CityMap } from "./map.js";
@@ -18,45 +26,69 @@ function showVerdict() {
       "Checked: capacity, single ownership, durability, answer deadline, placement limits and hold expiry.",
     ),
   );
-  if (count === 0) return;
-  getElement("violations").hidden = false;
+  showTable(
+    "violations",
+    ["Promise", "Rule", "Time", "Site", "Task", "Detail"],
+    violations.map(({ promise, rule, time_us, site, task, message }) => [
+      promise,
+      formatCode(rule),
+      `${((time_us - run.start_us) / 1e6).toFixed(3)} s`,
+      createId(site),
+      createId(task ?? ""),
+      message,
+    ]),
+  );
   getElement("violations").append(
-    createTable(
-      ["Promise", "Rule", "Time", "Site", "Task", "Detail"],
-      violations.map(({ promise, rule, time_us, site, task, message }) => [
-        promise,
-        formatCode(rule),
-        `${((time_us - run.start_us) / 1e6).toFixed(3)} s`,
-        createId(site),
-        createId(task ?? ""),
-        message,
-      ]),
-    ),
     createSpan("muted", count > violations.length ? `report.json lists all ${formatCount(count)}.` : ""),
   );
 }
 
-/**
- * @param {string} name
- * @param {Percentiles} durations
- */
-function createDurationFigure(name, { count, p50, p99, max }, isCritical = false) {
-  return createFigure(
-    `${name}, p99`,
-    count ? formatDuration(p99) : "–",
-    count ? `p50 ${formatDuration(p50)}, max ${formatDuration(max)}` : "No samples",
-    isCritical ? "critical" : "neutral",
+/** @param {FaultMark} fault */
+function describeFault({ event, machines }) {
+  const { op, site, machine, disk, sites, others, one_way: isOneWay, from, to, rtt_ms: rttMs = 0 } = event;
+  if (op === "heal") return "heal the network";
+  if (op === "set_link") return `set the round trip between ${from} and ${to} to ${formatDuration(rttMs)}`;
+  if (sites)
+    return `partition ${sites.join(", ")} from ${others?.join(", ") ?? "the other sites"}${isOneWay ? ", one way" : ""}`;
+  return `${op} machine ${machines?.join(", ") || machine} of ${site}${disk ? `, disk ${disk}` : ""}`;
+}
+
+/** @type {(id: string, headings: string[], rows: (Node | string)[][]) => void} */
+const showTable = (id, headings, rows) => {
+  getElement(id).hidden = rows.length === 0;
+  getElement(id).append(createTable(headings, rows));
+};
+
+function showFaults() {
+  showTable(
+    "faults",
+    ["Time", "Fault"],
+    run.faults.map((fault) => [formatDuration(fault.time_ms), describeFault(fault)]),
+  );
+  showTable(
+    "unanswered",
+    ["Site", "Requests", "Due", "Verdict"],
+    run.unanswered.map(({ site, excused, count, first_ms: firstMs, last_ms: lastMs }) => [
+      createId(site),
+      formatCount(count),
+      `${formatDuration(firstMs)} to ${formatDuration(lastMs)}`,
+      excused ? "Excused: a majority of the site's voters was down or cut off" : "Violation: the site had a quorum",
+    ]),
   );
 }
 
 function showFigures() {
   const { request_count: requestCount, wait_ms: wait } = run;
   const { placed_count: placedCount, refused_count: refusedCount } = run.activity.total;
-  const moveCount = run.flows.reduce((sum, flow) => sum + flow.count, 0);
+  const moveCount = Object.values(run.moves_by_cause).reduce((sum, count) => sum + count, 0);
   const unknownCount = requestCount - placedCount - refusedCount;
   getElement("figures").append(
-    createFigure("Requests", formatCount(requestCount), `${formatCount(unknownCount)} with unknown outcome`),
-    createFigure("Placed", formatCount(placedCount), `${formatPercent(run.placed_share, 1)} of a central scheduler`),
+    createFigure("Requests", formatCount(requestCount), `${formatCount(unknownCount)} unanswered`),
+    createFigure(
+      "Placed",
+      formatCount(placedCount),
+      `${formatPercent(placedCount / (requestCount || 1), 1)} of requests`,
+    ),
     createFigure(
       "Refused",
       formatCount(refusedCount),
@@ -66,11 +98,13 @@ function showFigures() {
     createDurationFigure("Service gap", run.service_gap_ms),
     createDurationFigure("Source release", run.source_release_ms),
     createDurationFigure("Time to ready", run.time_to_ready_ms),
-    createFigure("Moves", formatCount(moveCount), `on ${formatQuantity(run.flows.length, "route")} between sites`),
+    createFigure("Moves", formatCount(moveCount), "of running tasks between sites"),
   );
   // The lines indented by two spaces repeat the violations.
   getElement("summary").append(createHtml("pre", {}, run.summary.replaceAll(/\n {2}\S.*/g, "")));
-  drawCountBars(getElement("refusals"), run.activity.refusals_by_reason, "No refusals");
+  drawCountBars(getElement("refusals"), run.activity.refusals_by_reason, "No refusals", describeRefusal);
+  drawCountBars(getElement("candidates"), run.candidates_by_reason, "None", describeDecline);
+  drawCountBars(getElement("causes"), run.moves_by_cause, "No moves", describeCause);
   const rounds = Object.entries(run.requests_by_round_count).map(([rounds, count]) => [
     formatQuantity(Number(rounds), "round"),
     count,
@@ -86,7 +120,7 @@ function showMap() {
     location,
     slotCount,
     load,
-    description: `Peak load ${formatPercent(load)}, ${formatTotal(outgoing.get(location.id))} moves out, ${formatTotal(incoming.get(location.id))} in`,
+    description: `Peak load ${formatPercent(load)}, ${formatTotal(outgoing.get(location.id))} tasks out, ${formatTotal(incoming.get(location.id))} in`,
   }));
   /** @param {string | null} siteId */
   const selectSite = (siteId) => {
@@ -98,17 +132,19 @@ function showMap() {
 }
 
 function drawCharts() {
+  const marks = run.faults.map((fault) => ({ timeMs: fault.time_ms, label: describeFault(fault) }));
   drawWaitDistribution(getElement("wait-distribution"), run.activity);
-  drawWaitChart(getElement("wait-chart"), run.activity, formatDuration);
-  drawAnswerChart(getElement("answer-chart"), run.activity, formatDuration);
+  drawWaitChart(getElement("wait-chart"), run.activity, formatDuration, marks);
+  drawAnswerChart(getElement("answer-chart"), run.activity, formatDuration, marks, run.unanswered_counts);
 }
 
 document.title = `${run.name ?? "Run"} · edgebid report`;
 getElement("subject").append(createId(run.name ?? "Run"));
 getElement("scope").append(
-  `${formatQuantity(run.sites.length, "site")}, ${formatQuantity(run.fault_count, "fault event")}`,
+  `${formatQuantity(run.sites.length, "site")}, ${formatQuantity(run.faults.length, "fault event")}`,
 );
 showVerdict();
+showFaults();
 showFigures();
 showMap();
 new ResizeObserver(drawCharts).observe(getElement("wait-chart"));

@@ -20,9 +20,11 @@ export class RowList {
 
   /**
    * @param {HTMLElement} container
+   * @param {HTMLElement} pauseNotice shown while the order is frozen
    * @param {number} rowHeight in pixels
    */
-  constructor(container, rowHeight) {
+  constructor(container, pauseNotice, rowHeight) {
+    this.pauseNotice = pauseNotice;
     this.container = container;
     this.rowHeight = rowHeight;
     container.style.setProperty("--row-height", `${rowHeight}px`);
@@ -37,12 +39,17 @@ export class RowList {
   /** @type {(rows: Row[], emptyMessage: string) => void} */
   showRows = (rows, emptyMessage) => {
     const isFrozen = performance.now() < this.#frozenUntilMs || this.container.querySelector(":focus-visible");
+    this.pauseNotice.hidden = !isFrozen || this.#rows.length === 0;
     const rowsByKey = new Map(rows.map((row) => [row.key, row]));
     this.#rows = isFrozen && this.#rows.length ? this.#rows.map((row) => rowsByKey.get(row.key) ?? row) : rows;
     for (const button of this.#buttons.splice(this.#rows.length)) button.remove();
     for (let index = this.#buttons.length; index < this.#rows.length; index++) {
       const button = this.container.appendChild(createHtml("button", { class: "row" }));
-      button.onclick = () => this.#rows[index].activate();
+      button.onclick = (event) => {
+        // After a click, any key would make the focus visible, and so freeze the list.
+        if (event.detail > 0) button.blur();
+        this.#rows[index].activate();
+      };
       this.#buttons.push(button);
     }
     updateChildren(this.#emptyMessage, emptyMessage);
@@ -73,6 +80,7 @@ export class RowList {
   /** @param {KeyboardEvent} event */
   #moveFocus = (event) => {
     const index = this.#findFocusedIndex();
+    if (event.key === "Escape") this.#buttons[index]?.blur();
     const nextIndex = { ArrowUp: index - 1, ArrowDown: index + 1, Home: 0, End: this.#rows.length - 1 }[event.key];
     if (nextIndex === undefined) return;
     event.preventDefault();

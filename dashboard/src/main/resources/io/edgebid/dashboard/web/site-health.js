@@ -1,6 +1,6 @@
 // Decides what needs the operator's attention at a site.
 
-import { computeLoad } from "./capacity.js";
+import { findFullestResource } from "./capacity.js";
 import { formatCount, formatQuantity } from "./format.js";
 
 const MAX_STATUS_AGE_MS = 3000;
@@ -11,7 +11,7 @@ const TONES_BY_SEVERITY = ["neutral", "info", "warning", "critical"];
 /** @typedef {{tone: Tone, symbol: string, label: string}} Condition */
 /**
  * The conditions are ordered from the most severe. The load is null unless the status is current.
- * @typedef {SiteView & {conditions: Condition[], load: number | null}} AssessedSite
+ * @typedef {SiteView & {conditions: Condition[], load: number | null, fullestResource?: string}} SiteHealth
  */
 
 /** @typedef {[applies: boolean, tone: Tone, symbol: string, label: string]} Rule */
@@ -48,14 +48,14 @@ const listConditions = ({ status, error, status_age_ms: statusAgeMs, event_age_m
   return rules.filter(([applies]) => applies).map(([, tone, symbol, label]) => ({ tone, symbol, label }));
 };
 
-/** @type {(site: SiteView) => AssessedSite} */
-export const assessSite = (site) => ({
-  ...site,
-  conditions: listConditions(site),
-  load: site.status && !site.error ? computeLoad({ ...site.status, offline: site.offline }) : null,
-});
+/** @type {(site: SiteView) => SiteHealth} */
+export const computeSiteHealth = (site) => {
+  const { status, error, offline, status_age_ms: ageMs } = site;
+  const fullest = status && !error && ageMs <= MAX_STATUS_AGE_MS ? findFullestResource({ ...status, offline }) : null;
+  return { ...site, conditions: listConditions(site), load: fullest?.load ?? null, fullestResource: fullest?.label };
+};
 
-/** @type {(left: AssessedSite, right: AssessedSite) => number} */
+/** @type {(left: SiteHealth, right: SiteHealth) => number} */
 export const compareUrgency = (left, right) =>
   TONES_BY_SEVERITY.indexOf(right.conditions[0]?.tone) - TONES_BY_SEVERITY.indexOf(left.conditions[0]?.tone) ||
   (right.load ?? 0) - (left.load ?? 0);

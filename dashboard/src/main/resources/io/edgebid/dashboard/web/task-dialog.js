@@ -1,8 +1,10 @@
-// The dialog with one task's state and history.
+// The content of a task's dialog: its state and history.
 
-import { describeError, searchTask } from "./api.js";
-import { createDefinitionList, createHtml, createId, createSpan, getElement } from "./dom.js";
-import { formatClockTime, formatCode, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { searchTask } from "./api.js";
+import { describeCause, describeRefusal } from "./codes.js";
+import { createDefinitionList, createHtml, createId, createSpan, createTable } from "./dom.js";
+import { formatCode, formatCount, formatDuration, formatQuantity, formatZonedTime } from "./format.js";
+import { createTaskLink } from "./links.js";
 import { createNegotiation } from "./negotiation.js";
 
 /** @type {Record<string, Tone>} */
@@ -20,20 +22,27 @@ const EVENT_TONES = {
   checkpoint_dropped: "warning",
   preparation_aborted: "warning",
 };
-const dialog = /** @type {HTMLDialogElement} */ (getElement("task"));
-let latestRequestNumber = 0;
+/** @type {Record<string, string>} */
+const PHASE_DESCRIPTIONS = {
+  preparing: "preparing: it keeps running while its destination loads the model",
+  cutover: "cutover: it is stopping at its source",
+};
+const FORCED_DESCRIPTION = "forced by the deadline before its destination was prepared";
 
 /** @param {TaskStatus} status */
 function listHealthFacts(status) {
   const { host_unreachable_since: unreachableSince, delay, move, not_ready_reason: notReadyReason } = status;
   const hasEnded = ["completed", "cancelled"].includes(status.state);
-  const readiness = status.ready ? "yes" : notReadyReason ? `no: ${notReadyReason}` : "no";
+  const usualReason =
+    status.state === "running" ? "it is loading its model and state, which needs no action" : `it is ${status.state}`;
+  const readiness = status.ready ? "yes" : `no: ${notReadyReason ?? usualReason}`;
   /** @type {[string, string | null][]} */
   const facts = [
     ["Ready", hasEnded ? null : readiness],
-    ["Host", unreachableSince && `unreachable since ${formatClockTime(Date.parse(unreachableSince))}`],
+    ["Host", unreachableSince && `unreachable since ${formatZonedTime(Date.parse(unreachableSince))}`],
     ["Delay", delay && `${status.delayed_move} not yet started (${delay})`],
-    ["Move", move && `${move.cause} to ${move.site}: ${move.forced ? "forced " : ""}${move.phase}`],
+    ["Move", move && `to ${move.site}, machine ${move.machine} (${describeCause(move.cause)})`],
+    ["Phase", move && `${PHASE_DESCRIPTIONS[move.phase] ?? move.phase}${move.forced ? `, ${FORCED_DESCRIPTION}` : ""}`],
     [
       "Failures",
       status.failure_count ? `${formatCount(status.failure_count)} in a row, last: ${status.last_failure}` : null,
@@ -44,11 +53,13 @@ function listHealthFacts(status) {
 }
 
 /** @param {TaskView} task */
-function createFacts({ origin, status }) {
+function createFacts({ origin, status, history }) {
+  const { type, reason = "", move } = history.events.at(-1) ?? {};
+  const wasRefused = type === "refused" && move?.cause === "submission";
   if (!status)
     return createDefinitionList([
       ["Origin", createId(origin)],
-      ["State", "only its history is retained"],
+      ["State", wasRefused ? `refused: ${describeRefusal(reason)}` : "ended; only its history is retained"],
     ]);
   return createDefinitionList([
     ["Origin", createId(origin)],
@@ -85,19 +96,23 @@ function createEventItem({
   move,
   detail,
   failure_count: failureCount,
+  delay,
+  forced,
 }) {
   const details = [
-    move && `${formatCode(move.cause)} · limit ${formatDuration(move.latency_limit_ms)}`,
+    move && `${describeCause(move.cause)} · limit ${formatDuration(move.latency_limit_ms)}`,
     move && (move.round_count ? formatQuantity(move.round_count, "round") : "no negotiation"),
     machine !== undefined && `machine ${machine}`,
     waitMs !== undefined && `waited ${formatDuration(waitMs)}`,
     fencingToken !== undefined && `fencing token ${fencingToken}`,
+    delay && PHASE_DESCRIPTIONS[delay],
+    forced && FORCED_DESCRIPTION,
     endpoint,
     detail,
     failureCount !== undefined && `${formatQuantity(failureCount, "failure")} in a row`,
   ];
-  const title = createHtml("h3", {}, formatCode(reason ? `${type}: ${reason}` : type));
-  if (site !== undefined) title.append(" at ", createId(site));
+  const title = createHtml("h3", {}, formatCode(type), reason ? `: ${describeRefusal(reason)}` : "");
+  if (site !== undefined) title.append(["cutover", "handed_over"].includes(type) ? " to " : " at ", createId(site));
   if (move?.from_site !== undefined) title.append(", from ", createId(move.from_site));
   return createHtml(
     "li",
@@ -106,7 +121,7 @@ function createEventItem({
       "div",
       { class: "heading title" },
       title,
-      createHtml("time", { class: "muted", title: time }, formatClockTime(Date.parse(time))),
+      createHtml("time", { class: "muted", title: time }, formatZonedTime(Date.parse(time))),
     ),
     createHtml("p", { class: "muted" }, details.filter(Boolean).join(" · ")),
     ...(move ? createNegotiation(move) : []),
@@ -114,7 +129,7 @@ function createEventItem({
 }
 
 /** @param {TaskSearch} search */
-function createSearchResult({ tasks, failed_sites: failedSites }) {
+function createSearchResult({ tasks, failed_sites: failedSites, partial_matches: partialMatches }) {
   const parts = tasks.flatMap((task) => [
     createFacts(task),
     createHtml(
@@ -135,24 +150,34 @@ function createSearchResult({ tasks, failed_sites: failedSites }) {
       ),
     );
   }
-  if (tasks.length === 0) {
-    parts.push(createSpan("empty", "Found no task with exactly this id"));
+  if (tasks.length > 0) return parts;
+  parts.push(
+    createHtml(
+      "p",
+      {},
+      failedSites.length
+        ? "Cannot tell whether this task exists: its origin may be a site that did not answer."
+        : "Found no task with exactly this id.",
+    ),
+  );
+  if (partialMatches.length > 0) {
+    const rows = partialMatches.map(({ id, origin }) => [createTaskLink(id, origin), createId(origin)]);
+    parts.push(createTable(["Recent tasks that match", "Origin"], rows));
   }
   return parts;
 }
 
 /**
+ * Returns a function that loads the content. After the first time it asks only the sites that may have the task.
  * @param {string} taskId
- * @param {string | null} origin null to ask every site
+ * @param {string[]} origins empty to ask every site
  */
-export async function openTask(taskId, origin) {
-  const requestNumber = ++latestRequestNumber;
-  getElement("task-title").replaceChildren(createId(taskId));
-  getElement("task-body").replaceChildren(createSpan("empty", "Loading…"));
-  getElement("task-refresh").onclick = () => openTask(taskId, origin);
-  dialog.showModal();
-  const parts = await searchTask(taskId, origin).then(createSearchResult, (error) => [
-    createHtml("p", { class: "banner critical" }, `Cannot load the task: ${describeError(error)}`),
-  ]);
-  if (requestNumber === latestRequestNumber) getElement("task-body").replaceChildren(...parts);
+export function createTaskLoader(taskId, origins) {
+  /** @type {TaskSearch | null} */
+  let search = null;
+  return async () => {
+    if (!search || origins.length > 0) search = await searchTask(taskId, origins);
+    if (origins.length !== 1) origins = [...search.tasks.map((task) => task.origin), ...search.failed_sites];
+    return createSearchResult(search);
+  };
 }

@@ -29,6 +29,7 @@ interface Activity {
   total: Statistics;
   wait_bins: { limit_ms: number; count: number }[];
   refusals_by_reason: Record<string, number>;
+  service_gap_ms: Percentiles;
 }
 
 interface Flow {
@@ -44,12 +45,32 @@ interface Percentiles {
   max: number;
 }
 
+interface FaultMark {
+  time_ms: number;
+  event: {
+    op: string;
+    site?: string;
+    machine?: number | string;
+    disk?: string;
+    sites?: string[];
+    others?: string[];
+    one_way?: boolean;
+    from?: string;
+    to?: string;
+    rtt_ms?: number;
+  };
+  machines?: number[];
+}
+
 interface Run {
   name?: string;
   start_us: number;
   request_count: number;
-  fault_count: number;
-  placed_share: number;
+  faults: FaultMark[];
+  unanswered: { site: string; excused: boolean; count: number; first_ms: number; last_ms: number }[];
+  unanswered_counts: number[];
+  moves_by_cause: Record<string, number>;
+  candidates_by_reason: Record<string, number>;
   wait_ms: Percentiles;
   service_gap_ms: Percentiles;
   source_release_ms: Percentiles;
@@ -103,22 +124,38 @@ interface Route {
   to: string;
 }
 
-interface Entry {
-  sequence: number;
+interface Position {
   time_ms: number;
+  sequence: number;
+}
+
+interface Entry {
+  position: Position;
   origin: string;
   task: string;
   cause: string;
-  from: string;
+  from?: string;
   to?: string;
   reason?: string;
+  phase?: string;
+  service_gap_ms?: number;
+}
+
+interface Feed {
+  sequence: number;
+  entries: Entry[];
+  older_count: number;
+  new_moves: Route[];
+  activity: Activity;
+  peak_placed_count: number;
+  incomplete: boolean;
 }
 
 interface CityView {
   name?: string;
   time_ms: number;
   sites: SiteView[];
-  feed: { sequence: number; entries: Entry[]; new_moves: Route[]; activity: Activity; incomplete: boolean };
+  feed: Feed;
 }
 
 interface Offer {
@@ -136,8 +173,14 @@ interface Candidate {
   site: string;
   reason: string;
   rtt_ms?: number;
-  required?: number;
-  available?: number;
+  shortages?: Shortage[];
+}
+
+interface Shortage {
+  required: number;
+  available: number;
+  unit: string;
+  scope: string;
 }
 
 interface Move {
@@ -162,9 +205,12 @@ interface TaskEvent {
   move?: Move;
   detail?: string;
   failure_count?: number;
+  delay?: string;
+  forced?: boolean;
 }
 
 interface TaskStatus {
+  id: string;
   state: string;
   site: string | null;
   machine: number | null;
@@ -194,4 +240,40 @@ interface TaskView {
 interface TaskSearch {
   tasks: TaskView[];
   failed_sites: string[];
+  partial_matches: { origin: string; id: string }[];
+}
+
+interface Machine {
+  index: number;
+  node: number;
+  available: boolean;
+  draining: boolean;
+  accelerator_slots: number;
+  memory_mib: number;
+  free_accelerator_slots: number;
+  free_memory_mib: number;
+  quarantined: boolean;
+  quarantined_slots?: number[];
+  quarantine_reason?: string;
+  devices?: { id: string; free_slots: number }[];
+  models?: { model: string; loaded: boolean; devices?: string[] }[];
+}
+
+interface Excerpt<T> {
+  items: T[];
+  total_count: number;
+}
+
+interface SiteDetail {
+  machines: Machine[];
+  failing_tasks: Excerpt<TaskStatus>;
+  unreachable_tasks: Excerpt<TaskStatus>;
+  delayed_tasks: Excerpt<TaskStatus>;
+  pending_tasks: Excerpt<TaskStatus>;
+  guests?: Excerpt<{ origin: string; task: string; model: string; machine: number; running: boolean }>;
+}
+
+interface ActionView {
+  label: string;
+  disabled_reason?: string;
 }

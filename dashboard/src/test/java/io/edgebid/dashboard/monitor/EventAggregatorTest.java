@@ -1,11 +1,14 @@
 package io.edgebid.dashboard.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.edgebid.api.EventType;
 import io.edgebid.api.TaskEvent;
+import io.edgebid.dashboard.view.Activity.Percentiles;
 import io.edgebid.dashboard.view.Activity.Statistics;
 import io.edgebid.dashboard.view.CityView.Entry;
+import io.edgebid.dashboard.view.CityView.EntryFilter;
 import io.edgebid.dashboard.view.CityView.Feed;
 import io.edgebid.dashboard.view.CityView.Query;
 import io.edgebid.dashboard.view.CityView.Route;
@@ -15,10 +18,12 @@ import org.junit.jupiter.api.Test;
 
 class EventAggregatorTest {
     private static final long NOW_MS = 1_000_000_000;
-    private static final Query ALL = new Query(120, 0, null, false);
+    private static final Query ALL = new Query(120, 0, new EntryFilter(null, List.of(), false), null);
 
     private final EventAggregator aggregator = new EventAggregator();
     private long eventTimeMs = NOW_MS;
+    private String fromSite;
+    private String delay;
 
     @Test
     void countsARequestOnceWhenItsTaskStarts() {
@@ -45,16 +50,21 @@ class EventAggregatorTest {
 
     @Test
     void filtersEntriesAndReturnsEachMoveOnce() {
+        fromSite = "a";
         recordPlacement("a", "first", "offload", "b");
         long sequence = createFeed(ALL).sequence();
         recordPlacement("a", "second", "offload", "c");
         recordRefusal("b", "third", "submission");
 
-        assertThat(createFeed(new Query(120, sequence, null, false)).newMoves()).containsExactly(new Route("a", "c"));
-        assertThat(createFeed(new Query(120, 0, "b", false)).entries())
+        assertThat(createFeed(new Query(120, sequence, new EntryFilter(null, List.of(), false), null))
+                        .newMoves())
+                .containsExactly(new Route("a", "c"));
+        assertThat(createFeed(new Query(120, 0, new EntryFilter("b", List.of(), false), null))
+                        .entries())
                 .extracting(Entry::task)
                 .containsExactly("third", "first");
-        assertThat(createFeed(new Query(120, 0, null, true)).entries())
+        assertThat(createFeed(new Query(120, 0, new EntryFilter(null, List.of(), true), null))
+                        .entries())
                 .extracting(Entry::task)
                 .containsExactly("third");
     }
@@ -62,13 +72,15 @@ class EventAggregatorTest {
     @Test
     void discardsTheOldestEntriesButKeepsTheirCounts() {
         recordRefusal("old", "task", "submission");
-        for (int index = 0; index < EventAggregator.MAX_RETAINED_COUNT; index++) {
+        for (int index = 0; index < EntryLog.MAX_RETAINED_COUNT; index++) {
             recordRefusal("a", "task-" + index, "submission");
         }
 
-        assertThat(createFeed(new Query(120, 0, "old", false)).entries()).isEmpty();
+        assertThat(createFeed(new Query(120, 0, new EntryFilter("old", List.of(), false), null))
+                        .entries())
+                .isEmpty();
         assertThat(createFeed(ALL).entries()).hasSize(EventAggregator.MAX_LISTED_COUNT);
-        assertThat(createFeed(ALL).activity().total().refusedCount()).isEqualTo(EventAggregator.MAX_RETAINED_COUNT + 1);
+        assertThat(createFeed(ALL).activity().total().refusedCount()).isEqualTo(EntryLog.MAX_RETAINED_COUNT + 1);
     }
 
     @Test
@@ -87,6 +99,70 @@ class EventAggregatorTest {
 
         assertThat(createFeed(ALL).incomplete()).isTrue();
         assertThat(aggregator.createFeed(ALL, NOW_MS + 120_000).incomplete()).isFalse();
+    }
+
+    @Test
+    void recoveryHasTheLostHostAsItsSource() {
+        recordEvent("a", EventType.STARTED, "home", "lost", null, null, null);
+        recordEvent("a", EventType.HOST_UNREACHABLE, "away", "lost", null, null, null);
+        recordPlacement("a", "home", "recovery", "a");
+        recordPlacement("a", "away", "recovery", "b");
+        recordPlacement("a", "without-history", "recovery", "c");
+
+        assertThat(createFeed(ALL).entries())
+                .extracting(Entry::from, Entry::to)
+                .containsExactly(tuple(null, "c"), tuple("lost", "b"), tuple("lost", "a"));
+    }
+
+    @Test
+    void followsAPreparedMoveToItsServiceGap() {
+        eventTimeMs -= 10_000;
+        fromSite = "a";
+        delay = "preparing";
+        recordPlacement("a", "task", "offload", "b");
+        assertThat(createFeed(ALL).activity().total())
+                .as("answered before it starts")
+                .isEqualTo(new Statistics(1, 0, 8, 8, 8));
+        recordEvent("a", EventType.PREPARATION_ABORTED, "task", "b", null, null, null);
+        recordPlacement("a", "task", "drain", "c");
+        assertThat(createFeed(ALL).entries()).extracting(Entry::phase).containsExactly("preparing", "aborted");
+
+        eventTimeMs += 3_000;
+        recordEvent("a", EventType.CUTOVER, "task", "c", null, null, null);
+        assertThat(createFeed(ALL).entries().getFirst().phase()).isEqualTo("cutover");
+        recordEvent("a", EventType.HANDED_OVER, "task", "c", null, null, null);
+        recordStart("a", "task", null);
+        eventTimeMs += 40;
+        recordEvent("a", EventType.READY, "task", "c", null, null, null);
+
+        assertThat(createFeed(ALL).entries())
+                .extracting(Entry::phase, Entry::serviceGapMs)
+                .containsExactly(tuple(null, 40L), tuple("aborted", null));
+        assertThat(createFeed(ALL).activity().serviceGapMs()).isEqualTo(new Percentiles(1, 40, 40, 40));
+    }
+
+    @Test
+    void moveOfATaskThatWasNotReadyHasNoServiceGap() {
+        fromSite = "a";
+        recordStart("a", "task", null);
+        recordPlacement("a", "task", "offload", "b");
+        recordEvent("a", EventType.READY, "task", "b", null, null, null);
+
+        assertThat(createFeed(ALL).activity().serviceGapMs().count()).isZero();
+    }
+
+    @Test
+    void peakIsTheSameInEveryPeriod() {
+        for (int index = 0; index < 30; index++) {
+            eventTimeMs = NOW_MS - 1_000L * (index / 20);
+            recordPlacement("a", "task-" + index, "submission", "a");
+            recordStart("a", "task-" + index, 1.0);
+        }
+
+        assertThat(List.of(120, 1_200, 7_200))
+                .map(periodS ->
+                        createFeed(new Query(periodS, 0, ALL.filter(), null)).peakPlacedCount())
+                .containsOnly(20);
     }
 
     private Feed createFeed(Query query) {
@@ -108,12 +184,12 @@ class EventAggregatorTest {
     private void recordEvent(
             String origin, EventType type, String task, String host, Double waitMs, String reason, String cause) {
         TaskEvent.Move move =
-                cause == null ? null : new TaskEvent.Move(cause, null, 5, 20, null, 8, 1, List.of(), List.of());
+                cause == null ? null : new TaskEvent.Move(cause, fromSite, 5, 20, null, 8, 1, List.of(), List.of());
         String time = Instant.ofEpochMilli(eventTimeMs).toString();
         aggregator.recordEvent(
                 origin,
                 new TaskEvent(
-                        type, "1", time, task, host, null, null, null, waitMs, reason, move, null, null, null, null,
+                        type, "1", time, task, host, null, null, null, waitMs, reason, move, null, null, null, delay,
                         null),
                 NOW_MS);
     }

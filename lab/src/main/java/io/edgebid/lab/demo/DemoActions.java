@@ -16,9 +16,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The demo's buttons. One action runs at a time. */
 public final class DemoActions {
@@ -47,23 +49,66 @@ public final class DemoActions {
 
     public Map<String, SiteAction> listActions() {
         Map<String, SiteAction> actionsByLabel = new LinkedHashMap<>();
-        actionsByLabel.put("Start a burst", site -> applyAction(this::startBurst, site));
-        actionsByLabel.put("Kill the leader", site -> applyAction(this::killLeader, site));
-        actionsByLabel.put("Restart killed nodes", site -> applyAction(this::restartNodes, site));
+        actionsByLabel.put(
+                "Start a burst",
+                new GuardedAction(this::startBurst, site -> findRunningBurst().or(() -> findLostQuorum(site))));
+        actionsByLabel.put("Kill the leader", new GuardedAction(this::killLeader, this::findLostQuorum));
+        actionsByLabel.put(
+                "Restart killed nodes",
+                new GuardedAction(
+                        this::restartNodes,
+                        site -> listKilledNodes(site).isEmpty()
+                                ? Optional.of(site + " has no killed node")
+                                : Optional.empty()));
         return actionsByLabel;
     }
 
-    private synchronized String applyAction(SiteAction action, String site) throws IOException, InterruptedException {
-        if (!enabled) {
-            throw new IllegalArgumentException("the first burst is still being checked; try again in a few seconds");
+    /** Tests one condition both to disable a button and to refuse its request. */
+    private final class GuardedAction implements SiteAction {
+        private final SiteAction action;
+        private final Function<String, Optional<String>> findReason;
+
+        GuardedAction(SiteAction action, Function<String, Optional<String>> findReason) {
+            this.action = action;
+            this.findReason = findReason;
         }
-        return action.applyTo(site);
+
+        @Override
+        public Optional<String> findDisabledReason(String site) {
+            synchronized (DemoActions.this) {
+                return enabled ? findReason.apply(site) : Optional.of("the first burst is still being checked");
+            }
+        }
+
+        @Override
+        public String applyTo(String site) throws IOException, InterruptedException {
+            synchronized (DemoActions.this) {
+                Optional<String> reason = findDisabledReason(site);
+                if (reason.isPresent()) {
+                    throw new IllegalArgumentException(reason.get());
+                }
+                return action.applyTo(site);
+            }
+        }
+    }
+
+    private Optional<String> findRunningBurst() {
+        return System.nanoTime() - burstEndNanos < 0
+                ? Optional.of("the previous burst is still arriving")
+                : Optional.empty();
+    }
+
+    private Optional<String> findLostQuorum(String site) {
+        return listKilledNodes(site).size() > 1
+                ? Optional.of(site + " has lost its quorum; restart its nodes")
+                : Optional.empty();
+    }
+
+    private List<NodeId> listKilledNodes(String site) {
+        return killedNodes.stream().filter(node -> node.site().equals(site)).toList();
     }
 
     private String startBurst(String site) {
-        if (System.nanoTime() - burstEndNanos < 0) {
-            throw new IllegalArgumentException("the previous burst is still arriving");
-        }
         SiteClient client = getClient(site);
         long taskCount = fetchStatus(site).capacity().acceleratorSlots();
         burstCount++;
@@ -102,11 +147,7 @@ public final class DemoActions {
     }
 
     private String restartNodes(String site) throws IOException, InterruptedException {
-        List<NodeId> nodes =
-                killedNodes.stream().filter(node -> node.site().equals(site)).toList();
-        if (nodes.isEmpty()) {
-            throw new IllegalArgumentException(site + " has no killed node");
-        }
+        List<NodeId> nodes = listKilledNodes(site);
         faultControl.applyProcessFault(ProcessFault.RESTART_INTACT, nodes);
         killedNodes.removeAll(nodes);
         return "Restarted the killed nodes of " + site + ".";

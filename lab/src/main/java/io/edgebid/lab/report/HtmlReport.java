@@ -10,6 +10,7 @@ import io.edgebid.dashboard.view.ActivityRecorder;
 import io.edgebid.dashboard.view.SiteLocation;
 import io.edgebid.dashboard.web.ReportPage;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.check.TaskTimeline;
 import io.edgebid.lab.check.Violation;
@@ -23,10 +24,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +42,21 @@ public final class HtmlReport {
     private static final int MAX_BUCKET_COUNT = 120;
     private static final int MAX_LISTED_VIOLATIONS = 100;
 
-    /** Times in {@code activity} are relative to {@code startUs}. */
+    /** Times in milliseconds are relative to {@code startUs}. {@code unansweredCounts} has one for each bucket. */
     record Run(
             @Nullable String name,
             long startUs,
             int requestCount,
-            long faultCount,
-            double placedShare,
+            List<FaultMark> faults,
+            List<UnansweredRequests> unanswered,
+            List<Integer> unansweredCounts,
             Percentiles waitMs,
             Percentiles serviceGapMs,
             Percentiles sourceReleaseMs,
             Percentiles timeToReadyMs,
             Map<Integer, Long> requestsByRoundCount,
+            Map<String, Long> movesByCause,
+            Map<String, Long> candidatesByReason,
             String summary,
             int violationCount,
             List<Violation> violations,
@@ -57,6 +67,13 @@ public final class HtmlReport {
     /** {@code peakLoad} is the highest committed fraction of any resource at any time. */
     record SiteLoad(SiteLocation location, long slotCount, double peakLoad) {}
 
+    record FaultMark(
+            long timeMs, WorkloadEvent event, @Nullable List<Integer> machines) {}
+
+    /** {@code excused} means that the site had no quorum, the only exception to the answer deadline. */
+    record UnansweredRequests(String site, boolean excused, int count, long firstMs, long lastMs) {}
+
+    /** Moves, and submissions that were placed away from their origin. */
     record Flow(String from, String to, int count) {}
 
     private HtmlReport() {}
@@ -76,29 +93,81 @@ public final class HtmlReport {
         RunIndex index = new RunIndex(record);
         List<PlacementRequest> requests = PlacementRequest.listRequests(index);
         long startUs = record.findStartUs().orElse(index.getEndUs());
+        List<FaultMark> faults = listFaults(record, startUs);
+        Activity activity = summarizeRequests(
+                requests, startUs, faults.isEmpty() ? 0 : faults.getLast().timeMs());
+        List<PlacementRequest> unanswered = requests.stream()
+                .filter(request -> !request.getAnswer().isDefinite())
+                .toList();
         return new Run(
                 record.city().name(),
                 startUs,
                 report.requestCount(),
-                record.history().stream()
-                        .filter(line -> line.event() instanceof WorkloadEvent.Fault)
-                        .count(),
-                report.placedShare(),
+                faults,
+                groupUnanswered(unanswered, report, startUs),
+                countByBucket(unanswered, activity, startUs),
                 report.waitMs(),
                 report.serviceGapMs().total(),
                 report.sourceReleaseMs().total(),
                 report.timeToReadyMs().total(),
                 report.requestsByRoundCount(),
+                report.moves().countByCause(),
+                report.refusalGroups().stream()
+                        .flatMap(group -> group.candidatesByReason().entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new)),
                 report.formatSummary(),
                 report.violations().size(),
                 report.violations().stream().limit(MAX_LISTED_VIOLATIONS).toList(),
                 listSiteLoads(record),
                 countFlows(index),
-                summarizeRequests(requests, startUs));
+                activity);
     }
 
-    private static Activity summarizeRequests(List<PlacementRequest> requests, long startUs) {
-        long endMs = requests.isEmpty() ? 0 : (requests.getLast().line().scheduledUs() - startUs) / 1_000;
+    private static List<FaultMark> listFaults(RunRecord record, long startUs) {
+        return record.history().stream()
+                .filter(line -> line.event() instanceof WorkloadEvent.Fault)
+                .map(line -> new FaultMark(
+                        (requireNonNullElse(line.appliedFault().appliedUs(), line.scheduledUs()) - startUs) / 1_000,
+                        line.event(),
+                        line.appliedFault().machines()))
+                .sorted(Comparator.comparingLong(FaultMark::timeMs))
+                .toList();
+    }
+
+    private static List<UnansweredRequests> groupUnanswered(
+            List<PlacementRequest> unanswered, Report report, long startUs) {
+        record RequestKey(String site, long scheduledUs) {}
+        record GroupKey(String site, boolean excused) {}
+        Set<RequestKey> violatingRequests = report.violations().stream()
+                .filter(violation -> violation.rule() == Rule.ANSWER_DEADLINE)
+                .map(violation -> new RequestKey(violation.site(), violation.timeUs()))
+                .collect(Collectors.toSet());
+        Map<GroupKey, List<Long>> timesMsByGroup = new LinkedHashMap<>();
+        for (PlacementRequest request : unanswered) {
+            boolean excused = !violatingRequests.contains(
+                    new RequestKey(request.getSite(), request.line().scheduledUs()));
+            timesMsByGroup
+                    .computeIfAbsent(new GroupKey(request.getSite(), excused), _ -> new ArrayList<>())
+                    .add(getTimeMs(request, startUs));
+        }
+        List<UnansweredRequests> groups = new ArrayList<>();
+        timesMsByGroup.forEach((key, timesMs) -> groups.add(new UnansweredRequests(
+                key.site(), key.excused(), timesMs.size(), timesMs.getFirst(), timesMs.getLast())));
+        return groups;
+    }
+
+    private static List<Integer> countByBucket(List<PlacementRequest> requests, Activity activity, long startUs) {
+        int[] counts = new int[activity.buckets().size()];
+        requests.forEach(request -> counts[(int) (getTimeMs(request, startUs) / activity.bucketMs())]++);
+        return Arrays.stream(counts).boxed().toList();
+    }
+
+    private static long getTimeMs(PlacementRequest request, long startUs) {
+        return (request.line().scheduledUs() - startUs) / 1_000;
+    }
+
+    private static Activity summarizeRequests(List<PlacementRequest> requests, long startUs, long lastFaultMs) {
+        long endMs = Math.max(lastFaultMs, requests.isEmpty() ? 0 : getTimeMs(requests.getLast(), startUs));
         long bucketMs = LongStream.iterate(10, magnitude -> 10 * magnitude)
                 .flatMap(magnitude -> LongStream.of(magnitude, 2 * magnitude, 5 * magnitude))
                 .filter(candidate -> endMs / candidate < Math.clamp(requests.size() / 4, 10, MAX_BUCKET_COUNT))
@@ -109,7 +178,7 @@ public final class HtmlReport {
             HistoryLine.Answer answer = request.getAnswer();
             if (answer.isPlaced() || answer.isRefused()) {
                 recorder.recordAnswer(
-                        (request.line().scheduledUs() - startUs) / 1_000,
+                        getTimeMs(request, startUs),
                         request.getWaitMs(),
                         answer.isPlaced() ? null : requireNonNullElse(answer.reason(), "unspecified"));
             }

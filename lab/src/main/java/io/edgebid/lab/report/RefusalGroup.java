@@ -85,12 +85,12 @@ public record RefusalGroup(
                 : String.join(", ", countByOrigin.keySet());
         return String.format(
                 Locale.ROOT,
-                "%7d of priority %d, limit %s ms, at %s: %s; candidates %s",
+                "%7d of priority %d, limit %s ms, at %s: %s; candidates: %s",
                 count,
                 priority,
                 latencyLimitMs,
                 origins,
                 reason,
-                candidatesByReason);
+                CountFormatter.formatCounts(candidatesByReason));
     }
 }

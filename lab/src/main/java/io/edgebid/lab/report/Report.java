@@ -59,19 +59,28 @@ public record Report(
                 "Placed share",
                 String.format(
                         Locale.ROOT,
-                        "%.1f%% (%d counted, central reference %d, LP bound %s)",
+                        "%.1f%% of what a central first-fit scheduler places (%d of %d, LP bound %s)",
                         100 * placedShare,
                         quality.countedCount(),
                         quality.centralReference(),
                         Objects.toString(quality.lpBound(), "not computed")));
+        if (quality.countedCount() < placedCount) {
+            rows.put(
+                    "Not in share",
+                    placedCount - quality.countedCount()
+                            + " offloads that were placed at a site that sheds tasks itself");
+        }
         if (refusedCount > 0) {
-            rows.put("Refusals", refusalsByReason + ", " + quality.avoidableRefusalCount() + " avoidable");
+            rows.put(
+                    "Refusals",
+                    CountFormatter.formatCounts(refusalsByReason) + "; " + quality.avoidableRefusalCount()
+                            + " avoidable");
         }
         rows.put("Wait", waitMs.formatMilliseconds());
-        rows.put("Wait - 2 RTT", waitOverTwoRoundTripsMs.formatMilliseconds());
-        rows.put("Interruption", interruptionMs.formatMilliseconds());
         String lineSeparator = System.lineSeparator() + " ".repeat(LABEL_WIDTH + 3);
         rows.put("Service gap", String.join(lineSeparator, serviceGapMs.formatLines()));
+        rows.put("Wait - 2 RTT", waitOverTwoRoundTripsMs.formatMilliseconds());
+        rows.put("Interruption", interruptionMs.formatMilliseconds());
         rows.put("Source release", sourceReleaseMs.total().formatMilliseconds());
         rows.put("Time to ready", String.join(lineSeparator, timeToReadyMs.formatLines()));
         rows.put(
@@ -91,7 +100,8 @@ public record Report(
                         backgroundMessagesPerSitePerSecond));
         rows.put(
                 "Moves",
-                moves.countByCause() + ", " + moves.awayAtEndCount() + " tasks away from their origin at the end");
+                CountFormatter.formatCounts(moves.countByCause()) + "; " + moves.awayAtEndCount()
+                        + " tasks away from their origin at the end");
         if (moves.displacedPreloadCount() > 0) {
             rows.put(
                     "Preload",
@@ -123,10 +133,10 @@ public record Report(
                 "Violations",
                 violations.isEmpty()
                         ? "none"
-                        : violations.size() + " "
-                                + Reporter.countValues(violations.stream()
+                        : violations.size() + ": "
+                                + CountFormatter.formatCounts(Reporter.countValues(violations.stream()
                                         .map(violation ->
-                                                violation.rule().name().toLowerCase(Locale.ROOT))));
+                                                violation.rule().name().toLowerCase(Locale.ROOT)))));
         return Stream.concat(
                         rows.entrySet().stream()
                                 .map(row -> ("%-" + LABEL_WIDTH + "s %s").formatted(row.getKey(), row.getValue())),

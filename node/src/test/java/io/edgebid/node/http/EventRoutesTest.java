@@ -147,8 +147,7 @@ class EventRoutesTest {
     @ParameterizedTest
     @CsvSource({"1970-01-01T00:00:01.5%2B0000", "1970-01-01T01:30:01.5+0130", "1969-12-31T23:00:01.500-0100"})
     void acceptsAnOffsetWithoutAColon(String since) throws IOException {
-        server.replyFactory = _ -> ClientReply.newBuilder()
-                .setEvents(EventPage.getDefaultInstance());
+        server.replyFactory = _ -> ClientReply.newBuilder().setEvents(EventPage.getDefaultInstance());
 
         server.sendRequest("GET /v1/refusals?since=" + since, "");
 
