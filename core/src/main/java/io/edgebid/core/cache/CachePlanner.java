@@ -116,7 +116,7 @@ public final class CachePlanner {
         for (Model model : table.getDemand().viewModels()) {
             int memoryMib = table.estimateIdleMemoryMib(machine, model.spec);
             List<String> deviceIds = memoryMib <= limitMib
-                            && computeReloadPaidNanos(machine, memoryMib) <= context.getNowNanos() + RELOAD_PERIOD
+                            && computeReloadPaidNanos(machine, memoryMib) <= context.getNowNanos() + 2 * RELOAD_PERIOD
                     ? table.chooseDevices(machine, model.spec)
                     : null;
             if (deviceIds == null) {

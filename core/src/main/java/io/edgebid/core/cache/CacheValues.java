@@ -19,27 +19,33 @@ final class CacheValues {
     /** The room, in tasks, of a machine that lacks one slot, since a task may leave it. Each further slot halves that. */
     private static final double TURNOVER_ROOM = 0.1;
 
-    /** The room, in tasks, at which a model has half of its first copy's marginal value. It keeps the logarithm finite. */
-    private static final double BASE_ROOM = 0.25;
+    private static final double OVERLAP = 1;
 
     private final LeaderContext context;
     private final Capacity capacity;
     private final ModelTable table;
     private final ModelDemand demand;
     private final Map<Model, Double> roomByModel = new HashMap<>();
+    /** Turns a model's demand into its part of the tasks that the site still has room for. */
+    private final double demandScale;
 
     CacheValues(LeaderContext context, ModelTable table) {
         this.context = context;
         this.capacity = context.getLedger().getCapacity();
         this.table = table;
         this.demand = table.getDemand();
+        Resources free = Resources.ZERO;
+        int machineCount = 0;
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if (table.isUsable(machine)) {
+                free = free.plus(capacity.getFreeOnMachine(machine));
+                machineCount++;
                 for (ModelCopy copy : table.viewCopies(machine)) {
                     account(machine, copy, 1);
                 }
             }
         }
+        this.demandScale = computeDemandScale(free, TURNOVER_ROOM * machineCount);
     }
 
     /** Returns what the site gains if the machine loads the model. */
@@ -65,10 +71,27 @@ final class CacheValues {
         }
     }
 
-    private static double computeValue(Model model, double otherRoom, double room) {
-        return model.getTaskCount()
-                * StrictMath.sqrt((double) model.estimateLoadNanos())
-                * StrictMath.log1p(room / (BASE_ROOM + otherRoom));
+    private double computeDemandScale(Resources free, double turnoverRoom) {
+        double taskCount = Double.MIN_NORMAL;
+        double slotCount = Double.MIN_NORMAL;
+        double memoryMib = Double.MIN_NORMAL;
+        for (Model model : demand.viewModels()) {
+            taskCount += model.getTaskCount();
+            slotCount += model.getTaskCount() * Math.max(1, model.spec.getAcceleratorSlots());
+            memoryMib += model.getTaskCount() * Math.max(1, model.spec.getMemoryMib());
+        }
+        return Math.max(0, Math.min(free.acceleratorSlots() / slotCount, free.memoryMib() / memoryMib)) + turnoverRoom / taskCount;
+    }
+
+    private double computeValue(Model model, double otherRoom, double room) {
+        double taskCount = model.getTaskCount() * demandScale;
+        return StrictMath.sqrt((double) model.estimateLoadNanos())
+                * (estimateWarmCount(taskCount, otherRoom + room) - estimateWarmCount(taskCount, otherRoom));
+    }
+
+    /** A smooth minimum of the two, since other models' tasks take some of the room first. */
+    private static double estimateWarmCount(double taskCount, double room) {
+        return room > 0 ? taskCount * room / (OVERLAP * taskCount + room) : 0;
     }
 
     private double estimateRoom(int machine, List<String> deviceIds, Model model) {
