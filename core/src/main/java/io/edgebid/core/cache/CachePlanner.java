@@ -24,7 +24,7 @@ public final class CachePlanner {
     /** Leaves most of a disk's bandwidth to a task's own load, and still fills a machine within its longest load. */
     private static final int MAX_CONCURRENT_LOAD_COUNT = 4;
 
-    /** In the long run, a machine loads at most its memory's size in this time. */
+    /** A machine loads at most its memory's size in this time, after a first fill and its correction, which are twice that. */
     private static final long RELOAD_PERIOD = Timing.fromMillis(120_000);
 
     /** A model replaces others only if it is worth this many times as much, so that noise in the demand moves nothing. */

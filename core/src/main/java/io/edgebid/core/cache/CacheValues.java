@@ -1,5 +1,6 @@
 package io.edgebid.core.cache;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.cache.ModelDemand.Model;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
@@ -11,15 +12,19 @@ import java.util.Map;
 /**
  * What each copy of a model is worth to a site at one moment.
  *
- * <p>The site maximizes the sum over its models of {@code demand * sqrt(load time) * log(warm room)}. That gives each model
- * memory in proportion to its demand, more if it loads slowly, and a first copy to a rare model before a
- * tenth to a popular one. journal/warm-capacity.md has the measurements.
+ * <p>The site assumes that its spare capacity will be taken by tasks in proportion to the demand for each model, and
+ * maximizes the load time that they save. A first copy of a rare model is thus worth more than a tenth of a popular one.
+ * journal/warm-capacity.md has the measurements.
  */
 final class CacheValues {
     /** The room, in tasks, of a machine that lacks one slot, since a task may leave it. Each further slot halves that. */
     private static final double TURNOVER_ROOM = 0.1;
 
-    private static final double OVERLAP = 1;
+    /** Half of a model's tasks are expected to land warm once its warm room is this part of their number. */
+    private static final double HALF_WARM_ROOM_SHARE = 0.5;
+
+    /** What any cold placement costs beside its load time. Without it, slow models crowd out the quick ones. */
+    private static final long COLD_START_COST = Timing.fromMillis(5000);
 
     private final LeaderContext context;
     private final Capacity capacity;
@@ -85,13 +90,13 @@ final class CacheValues {
 
     private double computeValue(Model model, double otherRoom, double room) {
         double taskCount = model.getTaskCount() * demandScale;
-        return StrictMath.sqrt((double) model.estimateLoadNanos())
+        return (double) (model.estimateLoadNanos() + COLD_START_COST)
                 * (estimateWarmCount(taskCount, otherRoom + room) - estimateWarmCount(taskCount, otherRoom));
     }
 
     /** A smooth minimum of the two, since other models' tasks take some of the room first. */
     private static double estimateWarmCount(double taskCount, double room) {
-        return room > 0 ? taskCount * room / (OVERLAP * taskCount + room) : 0;
+        return room > 0 ? taskCount * room / (HALF_WARM_ROOM_SHARE * taskCount + room) : 0;
     }
 
     private double estimateRoom(int machine, List<String> deviceIds, Model model) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ModelDemand implements Prober.DemandExchange {
     /** For a model that no machine of the site has loaded yet: between a detector's load and a language model's. */
-    static final long ASSUMED_LOAD_NANOS = Timing.fromMillis(10_000);
+    private static final long ASSUMED_LOAD_NANOS = Timing.fromMillis(10_000);
 
     /** The time in which the weight of a request falls to 1/e. It is longer than any simulated load. */
     private static final long REQUEST_LIFETIME = Timing.fromMillis(300_000);
@@ -80,6 +80,12 @@ public final class ModelDemand implements Prober.DemandExchange {
         if (model != null) {
             model.requestCount++;
         }
+    }
+
+    /** Returns how long the model takes to load, by this site's own machines. */
+    long estimateLoadNanos(String name) {
+        Model model = modelsByName.get(name);
+        return model == null ? ASSUMED_LOAD_NANOS : model.estimateLoadNanos();
     }
 
     /** Lists this site's own demand for another site, the highest first. What it has heard is not passed on. */

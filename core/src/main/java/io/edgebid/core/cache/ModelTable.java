@@ -192,11 +192,7 @@ public final class ModelTable {
                 loadNanos = Math.min(loadNanos, estimateRemainingNanos(copy));
             }
         }
-        if (loadNanos != Long.MAX_VALUE) {
-            return loadNanos;
-        }
-        ModelDemand.Model model = demand.findModel(spec.getModel());
-        return model == null ? ModelDemand.ASSUMED_LOAD_NANOS : model.estimateLoadNanos();
+        return loadNanos == Long.MAX_VALUE ? demand.estimateLoadNanos(spec.getModel()) : loadNanos;
     }
 
     /** A load that is overdue is not over until a report says so. */

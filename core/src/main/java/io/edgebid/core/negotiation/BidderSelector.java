@@ -27,6 +27,8 @@ final class BidderSelector {
 
     private static final double LIKELY_ROOM = 0.75;
     private static final double MIN_UNLIKELY_WEIGHT = 0.05;
+    /** Outweighs steering and risk, so a cold site is drawn only after the warm ones within the radius. */
+    private static final double COLD_WEIGHT = 1e-12;
 
     /** One batch takes at most this much of a site's room in a row, since other origins are drawing on it too. */
     private static final double SHARED_ROOM_FRACTION = 0.25;
@@ -81,14 +83,14 @@ final class BidderSelector {
         int doublingCount = negotiation.hasUndecidedOffer() ? 0 : Math.min(negotiation.roundCount, MAX_BIDDER_COUNT);
         int bidderCount = (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << doublingCount;
         if (bidderCount > 1 || negotiation.roundCount > 0 || policy.addressing() != null) {
-            return drawBidders(negotiation, bidderCount);
+            return drawBidders(negotiation, candidates, bidderCount);
         }
         long reachNanos = Math.min(negotiation.limitNanos, radiusNanos);
         SharedBidder shared = sharedBiddersByReachNanos.get(reachNanos);
         if (shared != null && canShare(negotiation, shared)) {
             return new Selection(List.of(shared.peer()), false);
         }
-        Selection selection = drawBidders(negotiation, 1);
+        Selection selection = drawBidders(negotiation, candidates, 1);
         if (selection.bidders().size() == 1) {
             Peer peer = selection.bidders().getFirst();
             double roomShare = peer.getLoad().getUnannouncedShare();
@@ -100,13 +102,13 @@ final class BidderSelector {
     /** Draws among the sites that have not been asked, and that report room on a machine with the model loaded. */
     List<Peer> selectWarmBidders(Negotiation negotiation) {
         loadCandidates();
-        // Most cold bids come when no site has the model, which is quick to rule out.
-        if (candidates.stream().noneMatch(negotiation::isWarm)) {
-            return List.of();
+        List<Peer> warm = new ArrayList<>();
+        for (Peer peer : candidates) {
+            if (negotiation.isWarm(peer) && negotiation.isWithinLimit(peer) && !negotiation.offers.containsKey(peer)) {
+                warm.add(peer);
+            }
         }
-        return drawBidders(negotiation, policy.quietBidderCount()).bidders().stream()
-                .filter(peer -> negotiation.isWarm(peer) && !negotiation.offers.containsKey(peer))
-                .toList();
+        return warm.isEmpty() ? warm : drawBidders(negotiation, warm, policy.quietBidderCount()).bidders();
     }
 
     private void loadCandidates() {
@@ -133,10 +135,10 @@ final class BidderSelector {
                 && estimateSite(negotiation, peer).getExpectedRoom() >= 1;
     }
 
-    private Selection drawBidders(Negotiation negotiation, int bidderCount) {
-        List<Peer> allowed = new ArrayList<>(candidates.size());
+    private Selection drawBidders(Negotiation negotiation, List<Peer> sites, int bidderCount) {
+        List<Peer> allowed = new ArrayList<>(sites.size());
         int eligibleCount = 0;
-        for (Peer peer : candidates) {
+        for (Peer peer : sites) {
             if (negotiation.allowsSite(peer) && !isUnreachable(peer)) {
                 allowed.add(peer);
                 eligibleCount += negotiation.isWithinLimit(peer) ? 1 : 0;
@@ -172,7 +174,7 @@ final class BidderSelector {
                 }
             }
         }
-        if (likely.size() <= SHORTAGE_SITE_COUNT) {
+        if (likely.size() <= SHORTAGE_SITE_COUNT && sites.size() == candidates.size()) {
             prober.recordShortage(negotiation.limitNanos, negotiation.resources);
         }
         if (policy.addressing() != null) {
@@ -187,24 +189,17 @@ final class BidderSelector {
             return new Selection(
                     sample(unlikely, weights, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT)), worthWaiting);
         }
-        keepWarmSites(negotiation, likely, estimates);
         double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
                 .scoreSites(estimates, negotiation.limitNanos);
+        discountColdSites(negotiation, likely, weights);
         return new Selection(sample(likely, weights, Math.min(bidderCount, MAX_BIDDER_COUNT)), worthWaiting);
     }
 
-    /**
-     * If one of the likely bidders has reported warm room, drops those that have reported none. The leading {@code estimates}
-     * are those of {@code likely}.
-     */
-    private static void keepWarmSites(Negotiation negotiation, List<Peer> likely, List<SiteEstimate> estimates) {
-        if (likely.stream().noneMatch(negotiation::isWarm)) {
-            return;
-        }
-        for (int index = likely.size() - 1; index >= 0; index--) {
-            if (negotiation.isCold(likely.get(index))) {
-                likely.remove(index);
-                estimates.remove(index);
+    /** Does nothing if none is warm, or every task would go to the few sites that have never reported. */
+    private static void discountColdSites(Negotiation negotiation, List<Peer> likely, double[] weights) {
+        if (likely.subList(0, weights.length).stream().anyMatch(negotiation::isWarm)) {
+            for (int index = 0; index < weights.length; index++) {
+                weights[index] *= negotiation.isCold(likely.get(index)) ? COLD_WEIGHT : 1;
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.cache.ModelDemand;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
@@ -39,8 +40,8 @@ public final class Manager {
     /** Further rounds would take processor time from requests that the origin is refusing without any. */
     private static final int MAX_OVERLOAD_ROUND_COUNT = 2;
 
-    /** A cold bid competes with those of this many further rounds, until half of the time for a decision is left. */
-    private static final int MAX_WARM_ROUND_COUNT = 1;
+    /** A shorter load is hidden by the task's preparation, and is not worth another round. */
+    private static final long SLOW_LOAD = Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_OFFLOAD);
 
     private static final long POLL_INTERVAL = Timing.fromMillis(20);
     private static final Comparator<Negotiation> URGENCY_ORDER = Comparator.comparing(
@@ -198,7 +199,7 @@ public final class Manager {
             }
         }
         if (accepted != null) {
-            if (accepted.bid.getReadyNanos() == 0 || !seekWarmBid(negotiation)) {
+            if (accepted.bid.getReadyNanos() == 0 || !seekWarmBid(negotiation, accepted)) {
                 closeOffer(accepted);
                 negotiation.trace.setWinner(accepted);
                 finish(
@@ -229,8 +230,11 @@ public final class Manager {
         return best == null || offer.bid.getPrice() < best.bid.getPrice() ? offer : best;
     }
 
-    /** Returns whether a cold bid must wait for the reply of a site that has reported warm room. It keeps its hold. */
-    private boolean seekWarmBid(Negotiation negotiation) {
+    /**
+     * Returns whether a cold bid must wait for sites that have reported warm room: those already asked, and one further
+     * round. It keeps its hold, and wins once half of the time for a decision has passed.
+     */
+    private boolean seekWarmBid(Negotiation negotiation, Offer cold) {
         long endNanos = negotiation.demand.deadlineNanos() - Timing.DECISION_DEADLINE / 2;
         if (context.getNowNanos() >= endNanos || isOverloaded.getAsBoolean()) {
             return false;
@@ -244,9 +248,11 @@ public final class Manager {
                 return true;
             }
         }
-        List<Peer> bidders = negotiation.warmRoundCount++ < MAX_WARM_ROUND_COUNT
-                ? selector.selectWarmBidders(negotiation)
-                : List.of();
+        if (cold.bid.getReadyNanos() <= SLOW_LOAD || negotiation.warmRoundStarted) {
+            return false;
+        }
+        negotiation.warmRoundStarted = true;
+        List<Peer> bidders = selector.selectWarmBidders(negotiation);
         if (!bidders.isEmpty()) {
             announce(negotiation, bidders);
             scheduleReview(negotiation, endNanos);

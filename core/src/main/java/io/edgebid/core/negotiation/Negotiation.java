@@ -22,8 +22,8 @@ final class Negotiation {
     final NegotiationTrace trace = new NegotiationTrace();
 
     int roundCount;
-    /** The rounds that looked for a warm bid while it had a cold one. */
-    int warmRoundCount;
+    /** A round has looked for a warm bid to replace a cold one. */
+    boolean warmRoundStarted;
 
     long reviewNanos = Timing.NEVER;
     boolean closed;
