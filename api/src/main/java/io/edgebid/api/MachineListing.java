@@ -13,6 +13,7 @@ public record MachineListing(List<Machine> machines) {
      * @param available its worker holds a lease
      * @param quarantined the whole machine takes a new task only as a last resort, since executions fail on it
      * @param quarantinedSlots null if no single slot is quarantined
+     * @param models null if it has none
      */
     public record Machine(
             int index,
@@ -26,7 +27,21 @@ public record MachineListing(List<Machine> machines) {
             @JsonProperty(defaultValue = "false") boolean quarantined,
             @Nullable List<Integer> quarantinedSlots,
             @Nullable String quarantineReason,
-            @Nullable List<Device> devices) {}
+            @Nullable List<Device> devices,
+            @Nullable List<Model> models) {}
+
+    /**
+     * A model in a machine's memory, whether or not a task uses it.
+     *
+     * @param memoryMib what it occupies while no task uses it
+     * @param loaded false while it loads
+     * @param devices null if it serves the whole machine
+     */
+    public record Model(
+            String model,
+            int memoryMib,
+            boolean loaded,
+            @Nullable List<String> devices) {}
 
     /** One device of a machine that lists them. A task on several devices leaves no slot of them free. */
     public record Device(String id, int slots, long freeSlots, boolean quarantined) {}

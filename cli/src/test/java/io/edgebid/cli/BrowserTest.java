@@ -162,7 +162,8 @@ class BrowserTest {
             browser.findElement("#site-detail .pill").click();
             browser.waitForText("#dialog-body", "Quarantine (1)");
             assertThat(browser.getText("#dialog-body"))
-                    .contains("device lost", "edgebid undrain", "Failing tasks (1)", "last: exit 1", "visitor");
+                    .contains("device lost", "edgebid undrain", "Failing tasks (1)", "last: exit 1", "visitor")
+                    .containsPattern("detector\\s2\\s0\\s3\\s");
 
             browser.findElement("#dialog-body a").click();
             browser.waitForText("#dialog-body", "no: " + MARKUP);
@@ -282,12 +283,13 @@ class BrowserTest {
                 .setLastFailure("exit 1")
                 .setCheckpointError("too large")
                 .build());
+        List<MachineListing.Model> models = List.of(new MachineListing.Model("detector", 10, true, null));
         site.setBody(
                 "/v1/machines",
                 new MachineListing(List.of(
-                        new MachineListing.Machine(0, 0, true, false, 8, 100, 3, 50, false, null, null, null),
+                        new MachineListing.Machine(0, 0, true, false, 8, 100, 3, 50, false, null, null, null, models),
                         new MachineListing.Machine(
-                                1, 1, true, false, 8, 100, 8, 100, true, null, "device lost", null))));
+                                1, 1, true, false, 8, 100, 8, 100, true, null, "device lost", null, models))));
         site.setBody(
                 "/v1/guests",
                 new GuestListing(List.of(new GuestListing.Guest(ORIGIN, "visitor", MODEL, 5, 0, 1, 1, 1, true)), null));

@@ -14,6 +14,7 @@ import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.MachineList;
 import io.edgebid.core.proto.MachineView;
+import io.edgebid.core.proto.ModelStatus;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
@@ -201,13 +202,19 @@ class ClientCommandTest implements NodeService {
                 .addMachines(MachineView.newBuilder()
                         .addQuarantinedSlots(2)
                         .addQuarantinedSlots(3)
-                        .setQuarantineReason("exit 2")));
+                        .setQuarantineReason("exit 2")
+                        .addModels(ModelStatus.newBuilder().setModel("detector"))
+                        .addModels(ModelStatus.newBuilder()
+                                .setModel("chat")
+                                .addDeviceIds("0")
+                                .setRemainingNanos(1))));
         assertThat(runCommand("status --machines --dir DIR --site a")).isZero();
         assertThat(output.toString())
                 .contains(
                         "failing tasks: 1; unreachable tasks: 2; delayed moves: 3; quarantined machines: 4; quarantined slots: 5",
                         "machine (exit 1)",
-                        "slots 2,3 (exit 2)");
+                        "slots 2,3 (exit 2)",
+                        "detector, chat on 0 (loading)");
     }
 
     @Test

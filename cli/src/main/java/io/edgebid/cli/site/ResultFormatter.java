@@ -191,7 +191,15 @@ final class ResultFormatter {
 
     static String formatMachines(MachineListing listing) {
         return TerminalText.formatTable(
-                List.of("MACHINE", "NODE", "AVAILABLE", "DRAINING", "FREE_SLOTS", "FREE_MEMORY_MIB", "QUARANTINED"),
+                List.of(
+                        "MACHINE",
+                        "NODE",
+                        "AVAILABLE",
+                        "DRAINING",
+                        "FREE_SLOTS",
+                        "FREE_MEMORY_MIB",
+                        "QUARANTINED",
+                        "MODELS"),
                 listing.machines(),
                 machine -> List.of(
                         machine.index(),
@@ -200,7 +208,8 @@ final class ResultFormatter {
                         machine.draining(),
                         machine.freeAcceleratorSlots() + "/" + machine.acceleratorSlots() + formatDevices(machine),
                         machine.freeMemoryMib() + "/" + machine.memoryMib(),
-                        formatQuarantine(machine)));
+                        formatQuarantine(machine),
+                        formatModels(machine)));
     }
 
     private static String formatDevices(MachineListing.Machine machine) {
@@ -208,6 +217,17 @@ final class ResultFormatter {
         Objects.requireNonNullElse(machine.devices(), List.<MachineListing.Device>of())
                 .forEach(device -> devices.add(device.id() + ": " + device.freeSlots() + "/" + device.slots()));
         return devices.toString();
+    }
+
+    private static String formatModels(MachineListing.Machine machine) {
+        StringJoiner models = new StringJoiner(", ").setEmptyValue("-");
+        for (MachineListing.Model model :
+                Objects.requireNonNullElse(machine.models(), List.<MachineListing.Model>of())) {
+            models.add(model.model()
+                    + (model.devices() == null ? "" : " on " + String.join("+", model.devices()))
+                    + (model.loaded() ? "" : " (loading)"));
+        }
+        return models.toString();
     }
 
     private static String formatQuarantine(MachineListing.Machine machine) {

@@ -1,10 +1,10 @@
 package io.edgebid.core.cache;
 
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.cache.ModelDemand.Model;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Timing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,8 @@ final class CacheValues {
             slotCount += model.getTaskCount() * Math.max(1, model.spec.getAcceleratorSlots());
             memoryMib += model.getTaskCount() * Math.max(1, model.spec.getMemoryMib());
         }
-        return Math.max(0, Math.min(free.acceleratorSlots() / slotCount, free.memoryMib() / memoryMib)) + turnoverRoom / taskCount;
+        return Math.max(0, Math.min(free.acceleratorSlots() / slotCount, free.memoryMib() / memoryMib))
+                + turnoverRoom / taskCount;
     }
 
     private double computeValue(Model model, double otherRoom, double room) {

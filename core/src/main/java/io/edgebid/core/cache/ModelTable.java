@@ -115,9 +115,10 @@ public final class ModelTable {
         countWarmRoom().forEach((model, count) -> report.addWarmRoom(WarmRoom.encode(model.nameHash, count)));
     }
 
-    /** Returns the same by name. */
+    /** Returns the same by name, for every model that the site expects. */
     public Map<String, Integer> listWarmRoom() {
         Map<String, Integer> countsByName = new LinkedHashMap<>();
+        demand.viewModels().forEach(model -> countsByName.put(model.spec.getModel(), 0));
         countWarmRoom().forEach((model, count) -> countsByName.put(model.spec.getModel(), count));
         return countsByName;
     }

@@ -144,6 +144,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setQuarantinedSlotCount(capacity.listMachineHealth().stream()
                                 .mapToInt(health -> listQuarantinedSlots(health).size())
                                 .sum())
+                        .putAllWarmRoom(components.models.listWarmRoom())
                         .setDrainState(capacity.getDrainState())
                         .setShedding(components.shedding.isShedding()))
                 .build();
@@ -190,7 +191,12 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                     .setMemoryMib(machine.memoryMib())
                     .setFreeAcceleratorSlots(free.acceleratorSlots())
                     .setFreeMemoryMib(free.memoryMib())
-                    .addAllDevices(describeDevices(index, health));
+                    .addAllDevices(describeDevices(index, health))
+                    .addAllModels(FrameLimits.takePrefix(
+                            components.models.describeMachine(index).iterator(),
+                            FrameLimits.MAX_LIST_BYTES
+                                    / 2
+                                    / context.getSite().machines().size()));
         }
         return ClientReply.newBuilder().setMachines(machines).build();
     }

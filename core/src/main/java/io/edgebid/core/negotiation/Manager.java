@@ -1,9 +1,9 @@
 package io.edgebid.core.negotiation;
 
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.cache.ModelDemand;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;

@@ -314,6 +314,7 @@ final class ExecutionRunner {
                     : requireNonNullElse(execution.stopReason, StopReason.STOP_REASON_SHUTDOWN);
             listener.onExecutionStopped(execution.assignment, reason, nowNanos);
         }
+        models.evictFromOverfullMachines(nowNanos);
         return true;
     }
 

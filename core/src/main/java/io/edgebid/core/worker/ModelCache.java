@@ -1,10 +1,10 @@
 package io.edgebid.core.worker;
 
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.proto.MachineModels;
 import io.edgebid.core.proto.ModelInstruction;
 import io.edgebid.core.proto.ModelServerLimits;
@@ -12,13 +12,16 @@ import io.edgebid.core.proto.ModelStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's side of the model cache. It follows the leader's instructions and reports what is loaded. Whatever the leader
@@ -28,6 +31,9 @@ final class ModelCache {
     /** Lists that changed are reported once. All are repeated this often, which repairs a loss. */
     private static final long REFRESH_INTERVAL = Timing.WORKER_LEASE;
 
+    /** The lists of further machines wait for the next heartbeat, so that a report fits in a frame. */
+    private static final int MAX_REPORT_BYTES = 64 << 10;
+
     private final TaskExecutor executor;
     private final ModelStore store;
     private final IntFunction<List<Assignment>> tasksByMachine;
@@ -36,7 +42,10 @@ final class ModelCache {
     /** The loads that wait for an unload to end. */
     private final Map<Integer, ModelInstruction> waitingLoadsByMachine = new TreeMap<>();
 
-    private final Set<Integer> changedMachines = new TreeSet<>();
+    private final SequencedSet<Integer> changedMachines = new LinkedHashSet<>();
+    /** Those whose memory was lowered, or on which a copy that was loaded for a larger task is in use. */
+    private final Set<Integer> overfullMachines = new TreeSet<>();
+
     private List<Machine> machines = List.of();
     private int node;
     private long refreshNanos = Timing.NEVER;
@@ -56,10 +65,12 @@ final class ModelCache {
     void setMachines(List<Machine> siteMachines, int ownNode) {
         machines = siteMachines;
         node = ownNode;
+        store.listEntries().forEach(entry -> overfullMachines.add(entry.key().machine()));
     }
 
     void step(long nowNanos) {
         store.advance(nowNanos);
+        evictFromOverfullMachines(nowNanos);
         for (ModelInstruction instruction : List.copyOf(waitingLoadsByMachine.values())) {
             waitingLoadsByMachine.remove(instruction.getMachine());
             loadModel(instruction, nowNanos);
@@ -83,32 +94,13 @@ final class ModelCache {
 
     /** Evicts the idle models that do not fit beside a new task. The executor waits for their memory. */
     void makeRoom(Assignment assignment, long nowNanos) {
-        List<ModelStore.Entry> entries = listEntries(assignment.getMachine());
-        if (entries.isEmpty()) {
-            return;
-        }
-        List<Assignment> tasks = new ArrayList<>(tasksByMachine.apply(assignment.getMachine()));
-        tasks.add(assignment);
-        long spareMib = computeSpareMib(assignment.getMachine(), tasks, entries);
-        if (entries.stream().noneMatch(entry -> isUsedBy(entry, assignment))) {
-            spareMib -= findWeightsMib(assignment.getSpec().getModel());
-        }
-        if (spareMib >= 0 && entries.size() <= Models.MAX_CACHED_COUNT) {
-            return;
-        }
-        // The leader's choice was lost or out of date. Small models are the quickest to load again.
-        List<ModelStore.Entry> idle = entries.stream()
-                .filter(entry -> entry.userCount() == 0)
-                .filter(entry -> !isUsedBy(entry, assignment) || isOversized(entry, tasks))
-                .sorted(Comparator.comparing((ModelStore.Entry entry) -> isUsedBy(entry, assignment))
-                        .thenComparingInt(ModelStore.Entry::memoryMib))
-                .toList();
-        for (int index = 0;
-                index < idle.size() && (spareMib < 0 || idle.size() - index > Models.MAX_CACHED_COUNT);
-                index++) {
-            spareMib += computeOwnMib(idle.get(index), tasks);
-            store.unloadModel(idle.get(index).key(), nowNanos);
-            urgent = true;
+        evictExcess(assignment.getMachine(), assignment, nowNanos);
+    }
+
+    /** Called once a task has ended, since its model may have been the one that could not be evicted. */
+    void evictFromOverfullMachines(long nowNanos) {
+        if (!overfullMachines.isEmpty()) {
+            List.copyOf(overfullMachines).forEach(machine -> evictExcess(machine, null, nowNanos));
         }
     }
 
@@ -132,10 +124,49 @@ final class ModelCache {
             }
         }
         List<MachineModels> changes = new ArrayList<>();
-        changedMachines.forEach(machine -> changes.add(describeMachine(machine, nowNanos)));
-        changedMachines.clear();
+        for (int sizeBytes = 0; !changedMachines.isEmpty() && sizeBytes < MAX_REPORT_BYTES; ) {
+            changes.add(describeMachine(changedMachines.removeFirst(), nowNanos));
+            sizeBytes += FrameLimits.computeElementBytes(changes.getLast());
+        }
         urgent = false;
         return changes;
+    }
+
+    private void evictExcess(int machine, @Nullable Assignment newTask, long nowNanos) {
+        overfullMachines.remove(machine);
+        List<ModelStore.Entry> entries = listEntries(machine);
+        if (entries.isEmpty()) {
+            return;
+        }
+        List<Assignment> tasks = new ArrayList<>(tasksByMachine.apply(machine));
+        long spareMib = 0;
+        if (newTask != null) {
+            tasks.add(newTask);
+            if (entries.stream().noneMatch(entry -> isUsedBy(entry, newTask))) {
+                spareMib -= findWeightsMib(newTask.getSpec().getModel());
+            }
+        }
+        spareMib += computeSpareMib(machine, tasks, entries);
+        if (spareMib >= 0 && entries.size() <= Models.MAX_CACHED_COUNT) {
+            return;
+        }
+        // The leader's choice was lost or out of date. Small models are the quickest to load again.
+        Predicate<ModelStore.Entry> isRequired = entry -> newTask != null && isUsedBy(entry, newTask);
+        List<ModelStore.Entry> idle = entries.stream()
+                .filter(entry -> entry.userCount() == 0 && (!isRequired.test(entry) || isOversized(entry, tasks)))
+                .sorted(Comparator.comparing(isRequired::test).thenComparingInt(ModelStore.Entry::memoryMib))
+                .toList();
+        for (int index = 0;
+                index < idle.size() && (spareMib < 0 || idle.size() - index > Models.MAX_CACHED_COUNT);
+                index++) {
+            spareMib += computeOwnMib(idle.get(index), tasks);
+            store.unloadModel(idle.get(index).key(), nowNanos);
+            urgent = true;
+        }
+        // The memory of a machine that this node's directory does not give it is unknown.
+        if (spareMib < 0 && isOwnMachine(machine)) {
+            overfullMachines.add(machine);
+        }
     }
 
     private MachineModels describeMachine(int machine, long nowNanos) {
@@ -231,12 +262,8 @@ final class ModelCache {
     }
 
     private static boolean isUsedBy(ModelStore.Entry entry, Assignment task) {
-        String device = entry.key().device();
         return entry.key().model().equals(task.getSpec().getModel())
-                && (device.isEmpty()
-                        || device.equals(task.getDevicesList().stream()
-                                .map(DeviceSlots::getId)
-                                .collect(Collectors.joining(","))));
+                && (entry.key().device().isEmpty() || entry.key().equals(ModelStore.Key.of(task)));
     }
 
     private static ModelStore.Key toKey(ModelInstruction instruction, String model) {

@@ -1,7 +1,10 @@
 package io.edgebid.core.worker;
 
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.proto.ModelSpec;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +58,15 @@ public interface ModelStore {
      *
      * @param device the device's id, the ids of whole devices joined by commas, or empty if the machine lists none
      */
-    record Key(int machine, String device, String model) {}
+    record Key(int machine, String device, String model) {
+        /** Names the copy on the task's own devices. */
+        public static Key of(Assignment task) {
+            return new Key(
+                    task.getMachine(),
+                    task.getDevicesList().stream().map(DeviceSlots::getId).collect(Collectors.joining(",")),
+                    task.getSpec().getModel());
+        }
+    }
 
     /** The memory that a model occupies while it has no user, and the estimated time to load it. */
     record Cost(int memoryMib, long loadNanos) {}

@@ -11,10 +11,10 @@ class SiteMonitorTest {
     @Test
     void countsNoQuarantinedCapacityAsFree() {
         List<Machine> machines = List.of(
-                new Machine(0, 0, true, false, 8, 100, 8, 100, false, null, null, null),
-                new Machine(1, 1, false, false, 8, 100, 1, 10, false, null, null, null),
-                new Machine(2, 2, true, false, 8, 100, 4, 20, true, null, "exit 1", null),
-                new Machine(3, 3, true, false, 8, 100, 8, 100, false, List.of(0, 5), "exit 1", null));
+                new Machine(0, 0, true, false, 8, 100, 8, 100, false, null, null, null, null),
+                new Machine(1, 1, false, false, 8, 100, 1, 10, false, null, null, null, null),
+                new Machine(2, 2, true, false, 8, 100, 4, 20, true, null, "exit 1", null, null),
+                new Machine(3, 3, true, false, 8, 100, 8, 100, false, List.of(0, 5), "exit 1", null, null));
 
         assertThat(SiteMonitor.sumOfflineAmounts(machines)).isEqualTo(new Amounts(1 + 4 + 2, 10 + 20, 0));
     }

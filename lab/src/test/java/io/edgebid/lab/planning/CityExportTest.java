@@ -132,7 +132,7 @@ class CityExportTest {
                 SiteConversions.toSiteStatus(view),
                 new MachineListing(IntStream.range(0, 3)
                         .mapToObj(index -> new MachineListing.Machine(
-                                index, index, true, index == 2, 2, 8192, 0, 0, false, null, null, null))
+                                index, index, true, index == 2, 2, 8192, 0, 0, false, null, null, null, null))
                         .toList()),
                 new PeerListing(List.of(new PeerListing.Peer(peer, rttMs, true))),
                 Stream.of(tasks)

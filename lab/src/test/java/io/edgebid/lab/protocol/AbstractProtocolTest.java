@@ -4,6 +4,7 @@ import static io.edgebid.core.proto.Outcome.OUTCOME_PLACED;
 import static io.edgebid.core.proto.Outcome.OUTCOME_REFUSED;
 import static io.edgebid.core.proto.TaskState.TASK_STATE_RUNNING;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
@@ -14,6 +15,8 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.EventKind;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
@@ -27,8 +30,10 @@ import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.Transmission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 
@@ -190,6 +195,23 @@ abstract class AbstractProtocolTest {
         nodes.forEach(SimulatedNode::cutPower);
         nodes.forEach(node -> node.restart(DiskState.INTACT));
         city.runUntil(() -> nodes.stream().allMatch(node -> node.getStatus().ready()), 30_000);
+    }
+
+    /** Replaces each envelope of the site that has a load report by a copy with a changed one. */
+    void changeReports(String site, UnaryOperator<LoadReport> change) {
+        city.interceptFrames(isFrom(site).and(sent -> {
+            if (!sent.frame().getEnvelope().hasReport()) {
+                return false;
+            }
+            Frame.Builder frame = sent.frame().toBuilder();
+            frame.getEnvelopeBuilder()
+                    .setReport(change.apply(frame.getEnvelope().getReport()));
+            Transmission copy = new Transmission(sent.sender(), sent.receiver(), frame.build());
+            city.getSimulation()
+                    .getEvents()
+                    .schedule(5_000_000, () -> city.getSimulation().getNetwork().deliverFrame(copy));
+            return true;
+        }));
     }
 
     List<EventKind> listEventKinds(String taskId) {

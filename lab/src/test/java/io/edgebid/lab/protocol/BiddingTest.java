@@ -12,12 +12,10 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Bid;
 import io.edgebid.core.proto.Decline;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
-import io.edgebid.lab.simulation.Transmission;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -69,7 +67,7 @@ class BiddingTest extends AbstractProtocolTest {
                 .frame()
                 .getEnvelope()
                 .getReport();
-        replaceReports("full", emptyReport);
+        changeReports("full", _ -> emptyReport);
         placeTasks("full", "local", 96, "full");
         FrameCapture declines =
                 city.recordFrames(hasMessage(SiteMessage::hasDecline).and(isFrom("full")));
@@ -83,22 +81,6 @@ class BiddingTest extends AbstractProtocolTest {
         assertThat(emptyReport.getFreeSlotsList()).hasSize(6).containsOnly(16);
         assertThat(declines.listFrames()).isNotEmpty();
         assertCommittedTaskCount(HOST, 12);
-    }
-
-    /** Replaces each envelope of the site that has a load report by a copy with {@code report}. */
-    private void replaceReports(String site, LoadReport report) {
-        city.interceptFrames(isFrom(site).and(sent -> {
-            if (!sent.frame().getEnvelope().hasReport()) {
-                return false;
-            }
-            Frame.Builder frame = sent.frame().toBuilder();
-            frame.getEnvelopeBuilder().setReport(report);
-            Transmission copy = new Transmission(sent.sender(), sent.receiver(), frame.build());
-            city.getSimulation()
-                    .getEvents()
-                    .schedule(5_000_000, () -> city.getSimulation().getNetwork().deliverFrame(copy));
-            return true;
-        }));
     }
 
     private static List<Bid> listBids(FrameCapture capture) {

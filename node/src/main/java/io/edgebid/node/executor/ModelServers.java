@@ -73,10 +73,7 @@ final class ModelServers implements ModelStore {
 
     /** Returns a task that the caller prepares or starts. It owns {@code launch}'s allocation. */
     ServerTask createTask(TaskLaunch launch, LongConsumer onChanged) {
-        Key key = new Key(
-                launch.assignment().getMachine(),
-                String.join(",", launch.listDevices()),
-                launch.assignment().getSpec().getModel());
+        Key key = Key.of(launch.assignment());
         ServerTask task = new ServerTask(context, Long.toString(nextTaskId++), launch, onChanged);
         ModelSpec spec = Models.toModelSpec(launch.assignment().getSpec());
         tasks.add(task);

@@ -55,7 +55,10 @@ final class SimulatedModels implements ModelStore {
 
     /** Adds a user to the task's model, and starts to load that if the machine does not have it. */
     Model acquireModel(Assignment assignment, long nowNanos) {
-        Key key = new Key(assignment.getMachine(), "", assignment.getSpec().getModel());
+        // A copy serves the whole machine, unless the cache has loaded it for devices, as it does for a model server.
+        Key key = assignment.getDevicesCount() > 0 && models.containsKey(Key.of(assignment))
+                ? Key.of(assignment)
+                : new Key(assignment.getMachine(), "", assignment.getSpec().getModel());
         Model model = getOrLoadModel(key, Models.toModelSpec(assignment.getSpec()), nowNanos);
         model.userCount++;
         return model;

@@ -103,6 +103,13 @@ public final class SiteConversions {
                                     device.getSlotCount(),
                                     device.getFreeSlotCount(),
                                     device.getQuarantined()))
+                            .toList()),
+                    ApiConversions.emptyToNull(view.getModelsList().stream()
+                            .map(model -> new MachineListing.Model(
+                                    model.getModel(),
+                                    model.getMemoryMib(),
+                                    model.getRemainingNanos() == 0,
+                                    ApiConversions.emptyToNull(model.getDeviceIdsList())))
                             .toList())));
         }
         return new MachineListing(machines);

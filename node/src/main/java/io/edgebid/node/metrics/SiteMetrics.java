@@ -81,6 +81,11 @@ final class SiteMetrics {
                 "shedding",
                 "1 while the site sheds tasks, and so does not bid.",
                 site -> site.view().getShedding() ? 1 : 0);
+        addGauges(
+                "warm_room_tasks",
+                "Further tasks of a model that fit on machines that have loaded it.",
+                (site, sink) -> site.view().getWarmRoomMap().forEach((model, count) -> sink.call(count, model)),
+                "model");
         addGauge("holds", "Unconfirmed holds.", SiteStatistics::holdCount);
         addGauge(
                 "oldest_hold_age_seconds",

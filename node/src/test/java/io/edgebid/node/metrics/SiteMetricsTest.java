@@ -21,6 +21,7 @@ class SiteMetricsTest {
                 .setDrainState(DrainState.newBuilder().addMachines(3))
                 .setQuarantinedMachineCount(4)
                 .setQuarantinedSlotCount(5)
+                .putWarmRoom("detector", 8)
                 .build();
         // Ten tasks are assigned, of which six are pending in a crash loop, and one is unassigned.
         new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 10, 1, 0, 0, 0));
@@ -37,6 +38,7 @@ class SiteMetricsTest {
                         "edgebid_site_delayed_moves{} 3.0",
                         "edgebid_site_draining_machines{} 1.0",
                         "edgebid_site_quarantined_machines{} 4.0",
-                        "edgebid_site_quarantined_slots{} 5.0");
+                        "edgebid_site_quarantined_slots{} 5.0",
+                        "edgebid_site_warm_room_tasks{model=\"detector\",} 8.0");
     }
 }

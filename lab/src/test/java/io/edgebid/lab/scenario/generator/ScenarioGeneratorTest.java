@@ -11,6 +11,8 @@ import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,17 @@ class ScenarioGeneratorTest {
                 .mapToDouble(event -> resource.getAmount(((Submit) event).getResources()))
                 .sum();
         assertThat(demand / (capacity - preload)).isBetween(0.85 * demandRatio, 1.15 * demandRatio);
+    }
+
+    @Test
+    void drawsFiftyModelsOfUnevenPopularity() {
+        GeneratorSettings manyModels = Shape.MANY_MODELS.createSettings();
+        Map<String, Long> countsByModel = ScenarioGenerator.generateScenario(manyModels, 1).preload().stream()
+                .collect(Collectors.groupingBy(task -> task.event().model(), Collectors.counting()));
+
+        assertThat(countsByModel).hasSize(50);
+        assertThat(countsByModel.get("detector-s-1"))
+                .isGreaterThan(100 * countsByModel.getOrDefault("chat-32b-10", 0L));
     }
 
     @Test
