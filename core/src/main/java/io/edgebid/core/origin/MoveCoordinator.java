@@ -290,7 +290,10 @@ public final class MoveCoordinator {
     }
 
     private void handleNoWinner(Move move) {
-        if (move.demand.sourceSite() == null && move.demand.allowsSite(context.getSite())) {
+        // No task is evicted for an update of one that runs.
+        if (move.demand.sourceSite() == null
+                && move.demand.allowsSite(context.getSite())
+                && !moves.getTask(move).hasPlacement()) {
             move.setState(new AwaitingCapacity());
             unplacedMoves.add(move);
         } else if (!Demand.allowsLastResort(move.localDecline, move.demand.createAnnouncement())

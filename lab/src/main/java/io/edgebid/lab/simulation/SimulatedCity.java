@@ -94,6 +94,10 @@ public final class SimulatedCity implements RequestSender {
         listeners.add(listener);
     }
 
+    public boolean containsNode(NodeId id) {
+        return nodesById.containsKey(id);
+    }
+
     public SimulatedNode getNode(NodeId id) {
         return requireNonNull(nodesById.get(id), () -> "unknown node " + id);
     }

@@ -54,7 +54,9 @@ public final class SimulatedNetwork {
         NodeId receiver = transmission.receiver();
         Conditions conditions = city.getConditions();
         boolean unreliable = conditions.localFrameFaults() || !transmission.isLocal();
-        if (!filter.test(transmission)
+        // A peer may name a node that does not exist. The real transport drops a frame to it too.
+        if (!city.containsNode(receiver)
+                || !filter.test(transmission)
                 || links.isDropped(sender, receiver)
                 || (unreliable && random.nextDouble() < conditions.lossProbability())) {
             reportEnd(transmission, false);

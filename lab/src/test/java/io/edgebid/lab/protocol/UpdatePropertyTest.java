@@ -39,7 +39,7 @@ class UpdatePropertyTest {
     private SplittableRandom random;
 
     static LongStream generateSeeds() {
-        return LongStream.rangeClosed(Long.getLong("update.firstSeed", 1), Long.getLong("update.seeds", 12));
+        return LongStream.rangeClosed(Long.getLong("update.firstSeed", 1), Long.getLong("update.seeds", 20));
     }
 
     @ParameterizedTest

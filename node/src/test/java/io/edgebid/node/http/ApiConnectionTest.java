@@ -58,9 +58,9 @@ class ApiConnectionTest {
     @Test
     void rejectsUnknownRouteAndMethod() throws IOException {
         assertThat(server.sendRequest("GET /v1/tasks/a/b", "").status()).isEqualTo(404);
-        Response response = server.sendRequest("PUT /v1/tasks/a", "");
+        Response response = server.sendRequest("PATCH /v1/tasks/a", "");
         assertThat(response.status()).isEqualTo(405);
-        assertThat(response.headers()).containsEntry("Allow", "GET, HEAD, DELETE");
+        assertThat(response.headers()).containsEntry("Allow", "PUT, GET, HEAD, DELETE");
     }
 
     @Test

@@ -97,7 +97,7 @@ class FrameFuzzTest {
             assertThat(++sendCount)
                     .as("frames sent, which a feedback loop makes unbounded")
                     .isLessThan(MAX_SEND_COUNT);
-            if (stopped || sent.frame().hasReplication()) {
+            if (stopped || sent.frame().hasReplication() || !city.containsNode(sent.receiver())) {
                 return;
             }
             // A rare kind of frame is changed as often as a frequent one.
