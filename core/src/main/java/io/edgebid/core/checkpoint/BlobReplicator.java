@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobCommand;
 import io.edgebid.core.proto.BlobDeletion;
@@ -26,16 +27,13 @@ import java.util.stream.Stream;
  * here is durable: whoever names a blob repeats its message until it has taken effect.
  */
 public final class BlobReplicator {
-    private static final int REQUIRED_DISK_COUNT = 2;
+    /** Bounds the buffers of the blobs in transfer. */
     private static final int MAX_COPY_COUNT = 16;
     /** Leaves room for the others while one source is unreachable. */
     private static final int MAX_COPY_COUNT_PER_SOURCE = 8;
 
-    private static final long RESEND_INTERVAL = Timing.fromMillis(200);
     /** A backup of a voter is whole only if the voter has each blob before its record, so the last one gets this long. */
     private static final long LAST_VOTER_TIMEOUT = Timing.fromMillis(1000);
-    /** A message that is still needed is repeated every second or sooner. */
-    private static final long REQUEST_TIMEOUT = Timing.fromMillis(3000);
 
     /** The nodes of one site that have a blob. */
     record Source(String site, List<Integer> nodes) {}
@@ -126,7 +124,7 @@ public final class BlobReplicator {
             return;
         }
         new LinkedHashMap<>(copies).forEach((key, copy) -> {
-            if (!finishIfStored(key, copy) && context.getAge(copy.sentNanos) >= RESEND_INTERVAL) {
+            if (!finishIfStored(key, copy) && context.getAge(copy.sentNanos) >= Timing.REPLY_TIMEOUT) {
                 instructVoters(copy);
             }
             afterEach.run();
@@ -155,7 +153,7 @@ public final class BlobReplicator {
         while (copies.size() < MAX_COPY_COUNT && iterator.hasNext()) {
             Map.Entry<RequestKey, Request> entry = iterator.next();
             Request request = entry.getValue();
-            if (context.getAge(request.nanos()) > REQUEST_TIMEOUT) {
+            if (context.getAge(request.nanos()) > Timing.OUTAGE_TIMEOUT) {
                 iterator.remove();
             } else if (!copies.containsKey(entry.getKey()) && hasRoomFor(request.source())) {
                 Copy copy = new Copy(context.generateId(), request);
@@ -189,7 +187,7 @@ public final class BlobReplicator {
     private boolean finishIfStored(RequestKey key, Copy copy) {
         List<Integer> voters = quorum.getVoters();
         long diskCount = voters.stream().filter(copy.holders::contains).count();
-        if (diskCount < Math.clamp(voters.size(), 1, REQUIRED_DISK_COUNT)) {
+        if (diskCount < Math.clamp(voters.size(), 1, Site.QUORUM_VOTER_COUNT)) {
             return false;
         }
         if (copy.durableNanos == Timing.NEVER) {

@@ -7,6 +7,7 @@ import io.edgebid.core.host.Host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.peer.PeerTable;
@@ -103,7 +104,7 @@ public final class CheckpointGate {
     public void handleConfirm(String origin, Confirm confirm) {
         if (context.isLocal(origin) || !lacksBlob(confirm.getCheckpoint()) || !host.isNewConfirm(origin, confirm)) {
             host.handleConfirm(origin, confirm);
-        } else if (context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)) {
+        } else if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
             replicator.storeBlob(
                     new RequestKey(origin, "confirm " + confirm.getAttempt().getId(), /* urgent= */ true),
                     confirm.getCheckpoint().getBlob(),
@@ -121,7 +122,7 @@ public final class CheckpointGate {
         Reservation reservation = context.getLedger().getReservations().findByExecutionId(status.getExecutionId());
         if (reservation != null
                 && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                && context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)) {
+                && context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
             boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             replicator.storeBlob(
@@ -148,7 +149,7 @@ public final class CheckpointGate {
     private boolean needsBlob(String site, PlacementStatus status, boolean stopped) {
         TaskRecord task =
                 context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
-        return context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)
+        return context.getLedger().hasFormat(Formats.RELEASE_0_3)
                 && task != null
                 && !TaskTable.hasEnded(task)
                 && Placements.matches(task.getPlacement(), site, status.getAttempt())

@@ -2,16 +2,17 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.Prober;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaderNotice;
 import java.util.List;
 
 /** Tells the site's nodes who leads, and keeps the voters supplied with what a successor needs. */
 final class LeaderNotifier {
-    private static final long SUMMARY_INTERVAL = Timing.fromMillis(2000);
-    /** A site that starts while others are down becomes ready without them after this long. */
-    private static final long SILENT_PEER_TIMEOUT = Timing.fromMillis(3000);
-    /** Longer at a first start, when the others are probably starting too. */
+    /**
+     * A site becomes ready without its silent peers. At its first start it waits this long, as they may be starting
+     * too.
+     */
     private static final long FIRST_START_TIMEOUT = Timing.fromMillis(20_000);
 
     private final LeaderContext context;
@@ -28,15 +29,16 @@ final class LeaderNotifier {
         this.nodes = context.getSite().listNodes();
         this.ready = ready;
         boolean firstStart = nodes.stream().allMatch(node -> context.getLedger().findWorker(node) == null);
-        this.silentPeerTimeout = firstStart ? FIRST_START_TIMEOUT : SILENT_PEER_TIMEOUT;
+        this.silentPeerTimeout = firstStart ? FIRST_START_TIMEOUT : Timing.OUTAGE_TIMEOUT;
     }
 
     void tick(List<Integer> voters) {
         boolean becameReady =
                 !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > silentPeerTimeout);
         ready |= becameReady;
-        boolean summaryDue =
-                becameReady || context.getAge(summaryNanos) >= SUMMARY_INTERVAL || !voters.equals(summarizedVoters);
+        boolean summaryDue = becameReady
+                || context.getAge(summaryNanos) >= Prober.WATCHED_INTERVAL
+                || !voters.equals(summarizedVoters);
         LeaderNotice notice = LeaderNotice.newBuilder()
                 .setTerm(context.getLedger().getTerm())
                 .setReady(ready)

@@ -33,8 +33,6 @@ final class RequestHandler {
     /** A site that has been heard from within this time is not accepted as permanently stopped. */
     private static final long REMOVAL_SILENCE = Timing.fromMillis(7000);
 
-    private static final long CANCEL_POLL_INTERVAL = Timing.fromMillis(5);
-
     private final LeaderContext context;
     private final Components components;
     private final SiteViews views;
@@ -272,7 +270,7 @@ final class RequestHandler {
             components.origin.end(task, TaskState.TASK_STATE_CANCELLED);
         }
         if (task != null && task.hasPlacement() && !overdue) {
-            context.schedule(CANCEL_POLL_INTERVAL, () -> cancel(taskId, request, firstSentNanos));
+            context.schedule(Timing.TIMER_RESOLUTION, () -> cancel(taskId, request, firstSentNanos));
         } else {
             requests.answer(request, views.describeTask(taskId));
         }

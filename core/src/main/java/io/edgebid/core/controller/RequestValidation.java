@@ -3,6 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
@@ -20,7 +21,7 @@ final class RequestValidation {
             }
         }
         if (context.getSite().requiresOriginLease(submission.getSpec())
-                && !context.getLedger().hasFormat(4)) {
+                && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
             return "on_origin_unreachable must be continue until every voter of site " + context.getSiteId()
                     + " has release 0.4.0, got return";
         }

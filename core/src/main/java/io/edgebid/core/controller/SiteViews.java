@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the API's reads from the leader's ledger. */
 record SiteViews(LeaderContext context, Components components, Quorum quorum) {
+    /** In rows. Bounds the time for which one listing blocks the leader. */
     private static final int MAX_PAGE_SIZE = 2000;
 
     ClientReply describeTask(String taskId) {

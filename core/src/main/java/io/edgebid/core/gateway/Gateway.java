@@ -4,6 +4,7 @@ import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -20,13 +21,6 @@ import java.util.function.Consumer;
 
 /** Forwards each request to the leader, again after a loss or a failover, and answers it before it is 2 s old. */
 public final class Gateway {
-    /** How often {@link #tick} must be called while {@link #hasOpenCalls} is true. */
-    public static final long TICK_INTERVAL = Timing.fromMillis(25);
-
-    /** For each class. */
-    private static final int MAX_OPEN_CALL_COUNT = 20_000;
-
-    private static final long RESEND_INTERVAL = Timing.fromMillis(400);
 
     private static final class Call {
         final long id;
@@ -65,11 +59,11 @@ public final class Gateway {
 
     public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply, long nowNanos) {
         RequestClass requestClass = RequestClasses.classifyRequest(request);
-        if (openCountsByClass[requestClass.getNumber()] >= MAX_OPEN_CALL_COUNT) {
+        if (openCountsByClass[requestClass.getNumber()] >= WorkLimits.MAX_BACKLOG_COUNT) {
             onReply.accept(Replies.createError(
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
                     "this node is at its limit of %d open requests for %s"
-                            .formatted(MAX_OPEN_CALL_COUNT, RequestClasses.describeClass(requestClass))));
+                            .formatted(WorkLimits.MAX_BACKLOG_COUNT, RequestClasses.describeClass(requestClass))));
             return;
         }
         openCountsByClass[requestClass.getNumber()]++;
@@ -114,15 +108,15 @@ public final class Gateway {
         return leaderContactNanos;
     }
 
+    /** Must be called every {@link Timing#POLL_INTERVAL} while {@link #hasOpenCalls} is true. */
     public void tick(long nowNanos) {
-        long maxAgeNanos = nowNanos - leaderContactNanos >= Timing.LEADERLESS_ANSWER_DEADLINE
-                ? Timing.LEADERLESS_ANSWER_DEADLINE
-                : Timing.ANSWER_DEADLINE;
+        long maxAgeNanos =
+                nowNanos - leaderContactNanos >= Timing.START_DEADLINE ? Timing.START_DEADLINE : Timing.ANSWER_DEADLINE;
         for (Call call : List.copyOf(callsById.values())) {
             if (nowNanos - call.firstSentNanos >= maxAgeNanos) {
                 removeCall(call);
                 call.onReply.accept(NO_LEADER);
-            } else if (nowNanos - call.forwardNanos >= RESEND_INTERVAL) {
+            } else if (nowNanos - call.forwardNanos >= Timing.LEADER_CHANGE_TIMEOUT) {
                 forward(call, nowNanos);
             }
         }

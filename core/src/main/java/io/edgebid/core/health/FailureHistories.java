@@ -18,7 +18,9 @@ public final class FailureHistories {
     private static final int MAX_DOUBLING_COUNT = 6;
 
     // These bound a status. A failure on more slots counts for the whole machine.
+    /** Bounds a history, which travels in announcements and statuses. */
     static final int MAX_LOCATION_COUNT = 16;
+    /** Bounds a location. A failure on more slots counts against the whole machine. */
     private static final int MAX_SLOT_COUNT = 8;
 
     private FailureHistories() {}

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * and worked elsewhere, is half open after a timeout, and closes when an execution works there.
  */
 public final class Quarantines {
-    private static final long FIRST_DURATION = Timing.fromMillis(60_000);
+    /** A quarantine may be wrong, so the longest lasts 4 minutes. */
     private static final int MAX_DOUBLING_COUNT = 2;
     /** The slot index that stands for the machine itself. */
     private static final int WHOLE_MACHINE = -1;
@@ -119,7 +119,8 @@ public final class Quarantines {
     }
 
     private void quarantine(int machine, int slot, HealthMessage report, int earlierCount) {
-        long endNanos = context.getNowNanos() + (FIRST_DURATION << Math.min(earlierCount, MAX_DOUBLING_COUNT));
+        long endNanos = context.getNowNanos()
+                + (Timing.fromMillis(Uptime.STABLE_DURATION_MS) << Math.min(earlierCount, MAX_DOUBLING_COUNT));
         getSuspects(machine).put(slot, new Suspect(report, context.generateId(), earlierCount + 1, endNanos));
         context.scheduleAt(endNanos, () -> writeHealth(machine, "its timeout has expired"));
     }

@@ -12,6 +12,7 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.ExecutionPhase;
@@ -33,13 +34,6 @@ import java.util.stream.Stream;
  * worker's lease is over. So a reservation never has two executions, and its capacity is never freed under one.
  */
 public final class ExecutionSupervisor {
-    static final long RESEND_INTERVAL = Timing.fromMillis(200);
-
-    /**
-     * Of each kind of work on many tasks. All of a large site's at once would block the leader for longer than its
-     * timeout, and then each successor too (journal/stalls.md).
-     */
-    static final int MAX_TASKS_PER_TICK = 1000;
 
     private final LeaderContext context;
     private final WorkerCommands commands;
@@ -199,7 +193,7 @@ public final class ExecutionSupervisor {
         reporter.tick(executions.getStartedCount() + retryDueNanos.size());
         int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
-            if (retryCount < MAX_TASKS_PER_TICK
+            if (retryCount < WorkLimits.MAX_TASKS_PER_TICK
                     && retryDueNanos.getOrDefault(holdId, Long.MAX_VALUE) <= context.getNowNanos()) {
                 retryCount++;
                 retryDueNanos.remove(holdId);
@@ -347,7 +341,7 @@ public final class ExecutionSupervisor {
             for (Reservation reservation : reservations.listHostedOnMachine(machine)) {
                 if (reservation.getExecutionId() != 0
                         && !(mayRunOwnTasks && context.isLocal(reservation.getOrigin()))) {
-                    if (endedCount++ == MAX_TASKS_PER_TICK) {
+                    if (endedCount++ == WorkLimits.MAX_TASKS_PER_TICK) {
                         return;
                     }
                     ExecutionProgress progress = executions.findProgress(reservation);
@@ -365,6 +359,6 @@ public final class ExecutionSupervisor {
     }
 
     private void scheduleRetry(Reservation reservation) {
-        retryDueNanos.put(reservation.getHoldId(), context.getNowNanos() + RESEND_INTERVAL);
+        retryDueNanos.put(reservation.getHoldId(), context.getNowNanos() + Timing.REPLY_TIMEOUT);
     }
 }

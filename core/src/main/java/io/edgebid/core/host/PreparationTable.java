@@ -151,7 +151,7 @@ final class PreparationTable {
                                 .setFailure(StatusReporter.describeLostMachine(context, entry.machine))
                                 .build());
             } else if (entry.status.getAcceptedRevision() != entry.revision
-                    && context.getAge(entry.sentNanos) >= ExecutionSupervisor.RESEND_INTERVAL) {
+                    && context.getAge(entry.sentNanos) >= Timing.REPLY_TIMEOUT) {
                 sendAssignment(entry);
             }
         }

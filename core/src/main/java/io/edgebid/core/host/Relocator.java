@@ -135,8 +135,7 @@ final class Relocator {
                 abandonMove(running);
             } else if (!isServing(running) || context.getNowNanos() >= relocation.cutoverNanos) {
                 cutOver(running);
-            } else if (relocation.requestId != 0
-                    && context.getAge(relocation.requestNanos) >= ExecutionSupervisor.RESEND_INTERVAL) {
+            } else if (relocation.requestId != 0 && context.getAge(relocation.requestNanos) >= Timing.REPLY_TIMEOUT) {
                 requestCheckpoint(running, relocation);
             }
             context.endTransaction();

@@ -9,7 +9,9 @@ import java.util.Map;
 
 /** Delays the restart of a task whose execution failed. The count moves with the task, but a new leader restarts at once. */
 public final class RestartBackoff {
+    /** Short, since most failures do not repeat. */
     private static final long FIRST_DELAY = Timing.fromMillis(250);
+    /** A task restarts within 32 s of a repair. */
     private static final int MAX_DOUBLING_COUNT = 7;
 
     private final LeaderContext context;

@@ -24,8 +24,6 @@ import java.util.function.IntPredicate;
 
 /** Decides where and when a confirmed task without an execution gets its next one. */
 final class RestartPlanner {
-    /** By then the origin has refused, or has suspended the task. */
-    private static final long EVICTION_TIMEOUT = Timing.fromMillis(2000);
 
     private final LeaderContext context;
     private final WorkerLeases workers;
@@ -128,8 +126,8 @@ final class RestartPlanner {
             return;
         }
         evictedHoldIds.add(holdId);
-        context.schedule(2 * EVICTION_TIMEOUT, () -> evictedHoldIds.remove(holdId));
-        backoff.delayRestart(reservation, EVICTION_TIMEOUT);
+        context.schedule(2 * Timing.REQUEST_TIMEOUT, () -> evictedHoldIds.remove(holdId));
+        backoff.delayRestart(reservation, Timing.REQUEST_TIMEOUT);
         context.send(
                 reservation.getOrigin(),
                 SiteMessage.newBuilder()

@@ -7,13 +7,13 @@ import io.edgebid.core.proto.ReservationOrBuilder;
 
 /** The site lease that an execution needs in order to start. */
 final class SiteLeases {
-    /** An execution with less of its site lease left would only stop again. */
-    private static final long MIN_REMAINDER = Timing.fromMillis(500);
 
     private SiteLeases() {}
 
     static boolean allowsStart(LeaderContext context, SiteLeaseHolder holder, ReservationOrBuilder reservation) {
+        // With less left, the execution would stop before a heartbeat could bring its worker a renewal.
         return context.isLocal(reservation.getOrigin())
-                || holder.getExpiryNanos(holder.getLeaseId(reservation)) > context.getNowNanos() + MIN_REMAINDER;
+                || holder.getExpiryNanos(holder.getLeaseId(reservation))
+                        > context.getNowNanos() + Timing.WORKER_HEARTBEAT_INTERVAL;
     }
 }

@@ -6,7 +6,9 @@ import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -114,7 +116,7 @@ final class StatusReporter {
                         .toList());
             }
         }
-        for (int count = 0; count < ExecutionSupervisor.MAX_TASKS_PER_TICK && !queuedHoldIds.isEmpty(); count++) {
+        for (int count = 0; count < WorkLimits.MAX_TASKS_PER_TICK && !queuedHoldIds.isEmpty(); count++) {
             Reservation reservation = reservations.findByHoldId(queuedHoldIds.removeFirst());
             if (reservation != null) {
                 reportStatus(reservation);
@@ -132,7 +134,7 @@ final class StatusReporter {
             return false;
         }
         Peer origin = peers.getPeer(reservation.getOrigin());
-        return origin.getReceiptNanos() != Timing.NEVER && !origin.hasFormat(Checkpoints.BLOB_FORMAT_VERSION);
+        return origin.getReceiptNanos() != Timing.NEVER && !origin.hasFormat(Formats.RELEASE_0_3);
     }
 
     private PlacementStatus.Builder describe(Reservation reservation) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * later decisions see it; the copy is discarded if the term ends.
  */
 public final class LeaderContext {
+    /** An id is a term and a sequence number. This is enough for years of one term. */
     private static final int SEQUENCE_BITS = 36;
     /** A restore sets the term from the wall clock, which leaves fewer bits for the sequence number. */
     private static final int RESTORED_SEQUENCE_BITS = 24;

@@ -1,5 +1,6 @@
 package io.edgebid.core.leader;
 
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.LedgerRecord;
@@ -11,8 +12,6 @@ import java.util.List;
  * and all earlier ones have committed.
  */
 public final class Output {
-    /** An entry ends at the first transaction boundary past this size. */
-    private static final int TARGET_ENTRY_BYTES = 64 << 10;
 
     /** A frame for a node of this site. */
     public record NodeFrame(int node, Frame frame) {}
@@ -64,7 +63,7 @@ public final class Output {
     }
 
     void endTransaction() {
-        if (openEntryBytes >= TARGET_ENTRY_BYTES) {
+        if (openEntryBytes >= WorkLimits.CHUNK_BYTES) {
             closeEntry();
         }
     }

@@ -4,17 +4,16 @@ import io.edgebid.core.model.Timing;
 
 /** How late a node's timers run, as a moving average. It measures the shortage of processor time. */
 public final class SchedulingDelay {
+    /** Of the moving average: several ticks, but shorter than a burst. */
     private static final long TIME_CONSTANT = Timing.fromMillis(500);
-
-    /** Bounds the effect of one garbage collection or pause. */
-    private static final long MAX_SAMPLE = Timing.fromMillis(20);
 
     /** The usual lateness of a timer on a host with idle cores. */
     private static final long IDLE_DELAY = Timing.fromMillis(1.5);
 
-    /** One late timer cannot raise the average above this. */
+    /** Timers run this late only while threads wait for a core. */
     private static final long SATURATED_DELAY = Timing.fromMillis(4);
 
+    /** A real failover is slower by this factor, and must still end within a request's timeout. */
     private static final double MAX_TIMEOUT_FACTOR = 4;
 
     private double averageNanos;
@@ -34,8 +33,10 @@ public final class SchedulingDelay {
     }
 
     public void addSample(long dueNanos, long nowNanos) {
-        double weight = (double) Math.min(nowNanos - sampleNanos, TIME_CONSTANT / 5) / TIME_CONSTANT;
-        averageNanos += weight * (Math.min(nowNanos - dueNanos, MAX_SAMPLE) - averageNanos);
+        double weight = (double) Math.min(nowNanos - sampleNanos, Timing.TICK_INTERVAL) / TIME_CONSTANT;
+        // One garbage collection or pause must not count as saturation.
+        long maxSampleNanos = SATURATED_DELAY * TIME_CONSTANT / Timing.TICK_INTERVAL;
+        averageNanos += weight * (Math.min(nowNanos - dueNanos, maxSampleNanos) - averageNanos);
         sampleNanos = nowNanos;
     }
 }

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Callbacks ordered by due time, then by the order in which they were added. */
 public final class TimerQueue {
-    /** Due times are rounded up to this, so that the timers of a burst share wake-ups. */
-    private static final long RESOLUTION = Timing.fromMillis(5);
 
     private final NavigableMap<Long, Queue<Runnable>> callbacksByDueNanos = new TreeMap<>();
     private final SchedulingDelay delay = new SchedulingDelay();
@@ -21,7 +19,7 @@ public final class TimerQueue {
     }
 
     void add(long dueNanos, Runnable callback) {
-        long roundedNanos = Math.ceilDiv(dueNanos, RESOLUTION) * RESOLUTION;
+        long roundedNanos = Math.ceilDiv(dueNanos, Timing.TIMER_RESOLUTION) * Timing.TIMER_RESOLUTION;
         callbacksByDueNanos
                 .computeIfAbsent(roundedNanos, _ -> new ArrayDeque<>())
                 .add(callback);

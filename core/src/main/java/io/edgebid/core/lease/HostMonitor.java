@@ -19,18 +19,10 @@ final class HostMonitor {
      */
     private static final long ORIGIN_SILENCE = Timing.fromMillis(3700);
 
-    private static final long WITNESS_SILENCE = Timing.fromMillis(3000);
-    /** A host that only the witnesses can reach is useless, since the task's stream comes from the origin. */
-    private static final long LINK_SILENCE = Timing.fromMillis(10_000);
-
-    private static final long SUSPICION_SILENCE = Timing.READINESS_TIMEOUT;
     /** An origin that was itself cut off gives the host this long to reach it again. */
-    private static final long MIN_CONTACT = Timing.fromMillis(1200);
+    private static final long MIN_CONTACT = Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.REPLY_TIMEOUT;
 
-    private static final long REPLY_LIFETIME = Timing.fromMillis(1000);
-    private static final long QUERY_INTERVAL = Timing.fromMillis(150);
-
-    private static final class Testimony {
+    private static final class WitnessState {
         long contactStartNanos;
         long replyNanos = Timing.NEVER;
         long silenceNanos;
@@ -39,7 +31,7 @@ final class HostMonitor {
 
     private final LeaderContext context;
     private final Peer host;
-    private final Map<String, Testimony> testimonies = new HashMap<>();
+    private final Map<String, WitnessState> statesByWitness = new HashMap<>();
     private long heardNanos;
     private long grantNanos;
     private long originLeaseGrantNanos;
@@ -82,25 +74,25 @@ final class HostMonitor {
     }
 
     void recordReply(String witness, WitnessReply reply) {
-        Testimony testimony = getTestimony(witness);
-        if (context.getAge(testimony.replyNanos) > REPLY_LIFETIME) {
-            testimony.contactStartNanos = context.getNowNanos();
+        WitnessState state = getWitnessState(witness);
+        if (context.getAge(state.replyNanos) > Timing.SITE_LEASE_RENEWAL_INTERVAL) {
+            state.contactStartNanos = context.getNowNanos();
         }
-        testimony.replyNanos = context.getNowNanos();
-        testimony.silenceNanos = reply.getSilenceNanos();
+        state.replyNanos = context.getNowNanos();
+        state.silenceNanos = reply.getSilenceNanos();
         if (reply.getRevoked()) {
-            testimony.grantExpiryNanos = Math.min(
-                    testimony.grantExpiryNanos, context.getNowNanos() + Timing.addDrift(reply.getRemainingNanos()));
+            state.grantExpiryNanos = Math.min(
+                    state.grantExpiryNanos, context.getNowNanos() + Timing.addDrift(reply.getRemainingNanos()));
         }
     }
 
     boolean isSuspected() {
-        return getLinkSilence() >= SUSPICION_SILENCE;
+        return getLinkSilence() >= Timing.READINESS_TIMEOUT;
     }
 
     /** Returns whether the witnesses may be asked again, and if so counts them as asked. */
     boolean tryStartQuery() {
-        if (context.getAge(queryNanos) < QUERY_INTERVAL) {
+        if (!Timing.isDueAtTick(context.getAge(queryNanos), Timing.REPLY_TIMEOUT)) {
             return false;
         }
         queryNanos = context.getNowNanos();
@@ -114,15 +106,17 @@ final class HostMonitor {
                 && Majority.isSatisfied(
                         witnesses,
                         witness -> hasContact(witness, MIN_CONTACT)
-                                && getTestimony(witness).silenceNanos >= WITNESS_SILENCE);
-        boolean linkLost = getLinkSilence() >= LINK_SILENCE
-                && Majority.isSatisfied(witnesses, witness -> hasContact(witness, LINK_SILENCE - SUSPICION_SILENCE));
+                                && getWitnessState(witness).silenceNanos >= Timing.OUTAGE_TIMEOUT);
+        // A host that only the witnesses can reach is useless, since the task's stream comes from the origin.
+        boolean linkLost = getLinkSilence() >= Timing.LINK_TIMEOUT
+                && Majority.isSatisfied(
+                        witnesses, witness -> hasContact(witness, Timing.LINK_TIMEOUT - Timing.READINESS_TIMEOUT));
         return hostLost || linkLost;
     }
 
     /** Returns whether no grant of the revoked generation, from the origin or from a majority, can be in force. */
     boolean areGrantsOver(Generation generation) {
-        Predicate<String> isOver = witness -> getTestimony(witness).grantExpiryNanos <= context.getNowNanos();
+        Predicate<String> isOver = witness -> getWitnessState(witness).grantExpiryNanos <= context.getNowNanos();
         return context.getAge(grantNanos) > Timing.addDrift(Timing.SITE_LEASE)
                 && Majority.isSatisfied(generation.getWitnessesList(), isOver)
                 && Majority.isSatisfied(generation.getPreviousWitnessesList(), isOver);
@@ -134,12 +128,12 @@ final class HostMonitor {
     }
 
     private boolean hasContact(String witness, long durationNanos) {
-        Testimony testimony = getTestimony(witness);
-        return context.getAge(testimony.replyNanos) <= REPLY_LIFETIME
-                && context.getAge(testimony.contactStartNanos) >= durationNanos;
+        WitnessState state = getWitnessState(witness);
+        return context.getAge(state.replyNanos) <= Timing.SITE_LEASE_RENEWAL_INTERVAL
+                && context.getAge(state.contactStartNanos) >= durationNanos;
     }
 
-    private Testimony getTestimony(String witness) {
-        return testimonies.computeIfAbsent(witness, _ -> new Testimony());
+    private WitnessState getWitnessState(String witness) {
+        return statesByWitness.computeIfAbsent(witness, _ -> new WitnessState());
     }
 }

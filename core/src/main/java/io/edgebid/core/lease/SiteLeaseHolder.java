@@ -25,8 +25,9 @@ import java.util.function.Function;
  * from the origin also renews the origin lease that it names.
  */
 public final class SiteLeaseHolder {
-    private static final long RENEWAL_AGE = Timing.fromMillis(1000);
+    /** The witnesses are asked only once a renewal is overdue by more than a failover of the origin. */
     private static final long WITNESS_AGE = Timing.fromMillis(1500);
+    /** Longer than for other messages, since each request lists every task. */
     private static final long RETRY_INTERVAL = Timing.fromMillis(250);
     /** Workers learn of a renewal with their next heartbeat, which is too late for a lease older than this. */
     private static final long URGENT_AGE = Timing.fromMillis(2500);
@@ -134,10 +135,11 @@ public final class SiteLeaseHolder {
             Renewal renewal = getRenewal(origin);
             long age = context.getAge(renewal.generationId == generation.getId() ? renewal.startNanos : Timing.NEVER);
             long originLeaseAge = context.getAge(renewal.originLeaseStartNanos);
-            boolean overdue =
-                    age >= RENEWAL_AGE || (originLeaseAge >= RENEWAL_AGE && originLeaseAge < Timing.SITE_LEASE);
+            boolean overdue = age >= Timing.SITE_LEASE_RENEWAL_INTERVAL
+                    || (originLeaseAge >= Timing.SITE_LEASE_RENEWAL_INTERVAL && originLeaseAge < Timing.SITE_LEASE);
             // Confirms renew the lease too, but only a request tells the origin that this host is alive.
-            if (context.getAge(renewal.requestNanos) < (overdue ? RETRY_INTERVAL : RENEWAL_AGE)) {
+            if (context.getAge(renewal.requestNanos)
+                    < (overdue ? RETRY_INTERVAL : Timing.SITE_LEASE_RENEWAL_INTERVAL)) {
                 continue;
             }
             renewal.requestNanos = context.getNowNanos();

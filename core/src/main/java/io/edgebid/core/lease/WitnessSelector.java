@@ -14,10 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the third sites that can renew a host's lease while its origin is unreachable. */
 final class WitnessSelector {
+    /** The fewest of which a majority survives one failure. */
     private static final int WITNESS_COUNT = 3;
-    private static final long REPLACEMENT_SILENCE = Timing.fromMillis(10_000);
-
-    private static final long CONTACT_LIFETIME = Timing.fromMillis(1000);
 
     private final LeaderContext context;
     private final PeerTable peers;
@@ -53,7 +51,7 @@ final class WitnessSelector {
         }
         for (int index = 0; index < generation.getWitnessesCount(); index++) {
             long silenceNanos = peers.getPeer(generation.getWitnesses(index)).getSilenceNanos(context.getNowNanos());
-            if (Math.min(silenceNanos, context.getObservedAge(Timing.NEVER)) < REPLACEMENT_SILENCE) {
+            if (Math.min(silenceNanos, context.getObservedAge(Timing.NEVER)) < Timing.LINK_TIMEOUT) {
                 continue;
             }
             Peer replacement = chooseWitness(generation.getSite(), generation.getWitnessesList());
@@ -68,7 +66,7 @@ final class WitnessSelector {
         if (generation.getWitnessesCount() == 0) {
             return peers.getCandidates().stream()
                     .anyMatch(peer -> !peer.getId().equals(generation.getSite())
-                            && context.getAge(peer.getReceiptNanos()) < CONTACT_LIFETIME);
+                            && context.getAge(peer.getReceiptNanos()) < Timing.SITE_LEASE_RENEWAL_INTERVAL);
         }
         for (String witness : generation.getWitnessesList()) {
             if (!context.getDirectory().containsSite(witness)) {
@@ -101,15 +99,24 @@ final class WitnessSelector {
         for (int index = 0; index < candidates.size() && bestPenalty > 0; index++) {
             Peer peer = candidates.get((offset + index) % candidates.size());
             String district = peer.getSite().district();
-            int penalty = peers.isSilent(peer) ? 4 : 0;
-            if (!district.isEmpty()) {
-                penalty += (district.equals(originDistrict) ? 2 : 0) + (districts.contains(district) ? 1 : 0);
-            }
+            int penalty = computePenalty(
+                    peers.isSilent(peer),
+                    !district.isEmpty() && district.equals(originDistrict),
+                    !district.isEmpty() && districts.contains(district));
             if (penalty < bestPenalty && !peer.getId().equals(host) && !chosen.contains(peer.getId())) {
                 best = peer;
                 bestPenalty = penalty;
             }
         }
         return best;
+    }
+
+    /** Each condition that is true outweighs all later ones together. */
+    private static int computePenalty(boolean... conditions) {
+        int penalty = 0;
+        for (boolean condition : conditions) {
+            penalty = (penalty << 1) | (condition ? 1 : 0);
+        }
+        return penalty;
     }
 }

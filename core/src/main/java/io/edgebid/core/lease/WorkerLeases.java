@@ -3,7 +3,7 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
@@ -26,9 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerLeases {
     /** New tasks avoid a worker that has missed two heartbeats, or left an instruction unanswered for as long as one. */
-    static final long REPORT_TIMEOUT = Timing.fromMillis(1200);
+    static final long REPORT_TIMEOUT = 2 * Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT;
 
-    private static final long INSTRUCTION_TIMEOUT = Timing.fromMillis(500);
     /** How long a live worker may take to notice a new leader. */
     private static final long FIRST_REPORT_TIMEOUT = Timing.fromMillis(150);
 
@@ -176,9 +175,8 @@ public final class WorkerLeases {
 
     /** Like its models, this is assumed of a worker until it has reported. */
     private boolean supportsBlobs(WorkerSession session) {
-        return context.getLedger().hasFormat(Checkpoints.BLOB_FORMAT_VERSION)
-                && (session.formatVersion >= Checkpoints.BLOB_FORMAT_VERSION
-                        || session.reportReceiptNanos == Timing.NEVER);
+        return context.getLedger().hasFormat(Formats.RELEASE_0_3)
+                && (session.formatVersion >= Formats.RELEASE_0_3 || session.reportReceiptNanos == Timing.NEVER);
     }
 
     /** Returns null unless the machine has reported that it runs the task's model as a server. */
@@ -280,7 +278,7 @@ public final class WorkerLeases {
         WorkerSession session = sessionsByMachine.get(machine);
         return session.runsProcesses
                 ? findModelServer(machine, model) != null
-                : session.formatVersion >= Models.CACHE_FORMAT_VERSION
+                : session.formatVersion >= Formats.RELEASE_0_4
                         && (session.models.isEmpty() || session.models.contains(model));
     }
 
@@ -381,7 +379,7 @@ public final class WorkerLeases {
     private boolean isResponsive(WorkerSession session) {
         return isPresent(session)
                 && (session.unansweredSinceNanos == Timing.NEVER
-                        || context.getAge(session.unansweredSinceNanos) < INSTRUCTION_TIMEOUT);
+                        || context.getAge(session.unansweredSinceNanos) < Timing.WORKER_HEARTBEAT_INTERVAL);
     }
 
     /** A leader that was paused first gives its workers time to report, so that their tasks restart where they are. */

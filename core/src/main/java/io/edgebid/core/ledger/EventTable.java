@@ -27,17 +27,26 @@ import org.jspecify.annotations.Nullable;
  * long-lived tasks.
  */
 public final class EventTable {
+    /** In events. Bounds the time for which one query blocks the leader. */
     public static final int MAX_PAGE_SIZE = 200;
+    /** In events. A task's history is one reply, without pages. */
     static final int MAX_HISTORY_SIZE = 100;
+    /** Bounds the events' part of the heap and of a snapshot. Past it, the table is compacted. */
     static final long MAX_SIZE_BYTES = 8L << 20;
 
     // What a compaction retains behind the horizon, and before it.
+    /** A compaction keeps this much without gaps, for readers of the stream that lag. */
     private static final long RECENT_SIZE_BYTES = 4L << 20;
+    /** It keeps this much of older task histories. The rest stays free, so that compactions are rare. */
     private static final long ARCHIVE_SIZE_BYTES = 2L << 20;
+    /** Keeps a task that restarts often from displacing the histories of others. */
     private static final int MAX_ARCHIVED_COUNT_PER_TASK = 12;
 
+    /** Ends a page of large events early. */
     private static final int MAX_PAGE_BYTES = 128 << 10;
+    /** What an event takes on the heap beyond its encoded size. */
     private static final int ROW_OVERHEAD_BYTES = 150;
+
     private static final Comparator<Event> ID_ORDER = Comparator.comparingLong(Event::getId);
 
     private final Function<String, @Nullable TaskRecord> taskFinder;

@@ -1,5 +1,6 @@
 package io.edgebid.core.ledger;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -29,17 +30,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     /** Each version so far only adds fields and records, so an earlier one needs no migration. */
-    public static final int FORMAT_VERSION = 4;
-
-    /** The format of a ledger until its leader raises it. Every release with this wire protocol can apply it. */
-    private static final int INITIAL_FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = Formats.RELEASE_0_4;
 
     public static final LedgerSnapshot EMPTY =
-            LedgerSnapshot.newBuilder().setFormatVersion(INITIAL_FORMAT_VERSION).build();
+            LedgerSnapshot.newBuilder().setFormatVersion(Formats.RELEASE_0_2).build();
 
     // Limits on an origin's tasks, and again on a host's reservations. They bound the heap, and the time for which a
     // snapshot or a new leader's copy blocks the event loop (journal/audit.md, journal/retained-rows.md).
+    /** For tasks, and for reservations. Bounds the scans with which a new leader starts. */
     static final int MAX_LIVE_TASK_COUNT = 20_000;
+    /** For each of those two tables. Bounds the heap and a snapshot when their rows are large. */
     static final long MAX_TABLE_BYTES = 64L << 20;
 
     /** A forced recovery may lose the newest terms. Skipping this many keeps ids, which contain the term, unique. */
@@ -278,7 +278,7 @@ public final class Ledger {
             throw new IllegalStateException(
                     "ledger format version must be from 1 to %d, got %d".formatted(FORMAT_VERSION, version));
         }
-        formatVersion = Math.max(version, INITIAL_FORMAT_VERSION);
+        formatVersion = Math.max(version, Formats.RELEASE_0_2);
     }
 
     private static List<String> toSitePair(LeaseId lease) {

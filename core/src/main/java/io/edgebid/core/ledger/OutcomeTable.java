@@ -13,6 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The replies given to clients, by idempotency key. Each class of requests has its own queue and its own limit. */
 public final class OutcomeTable {
+
+    /** Retains the answers of about 1,900 shed tasks a second. */
+    private static final int SHED_LIMIT_MIB = 96;
+
+    /** Retains the answers of about 1,400 submissions a second. */
+    private static final int SUBMISSION_LIMIT_MIB = 64;
+
+    /** Retains about 700 answers a second, in each other class. */
+    private static final int DEFAULT_LIMIT_MIB = 32;
+
     private final Map<RequestClass, RowQueue<StoredOutcome>> queues = new EnumMap<>(RequestClass.class);
 
     OutcomeTable() {
@@ -23,9 +33,9 @@ public final class OutcomeTable {
     /** journal/retained-rows.md has the rates that these allow, and what a ledger at its limits costs. */
     public static int getLimitMib(RequestClass requestClass) {
         return switch (requestClass) {
-            case REQUEST_CLASS_SHED -> 96;
-            case REQUEST_CLASS_SUBMISSION -> 64;
-            case REQUEST_CLASS_MOVE, REQUEST_CLASS_CONTROL -> 32;
+            case REQUEST_CLASS_SHED -> SHED_LIMIT_MIB;
+            case REQUEST_CLASS_SUBMISSION -> SUBMISSION_LIMIT_MIB;
+            case REQUEST_CLASS_MOVE, REQUEST_CLASS_CONTROL -> DEFAULT_LIMIT_MIB;
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown request class");
         };
     }

@@ -18,9 +18,12 @@ import org.jspecify.annotations.Nullable;
  * one hash bucket are linked from the newest to the oldest, so a removal does not have to change the index.
  */
 final class PackedRowQueue {
+    /** More rows would compress better, but a lookup inflates the whole block. */
     static final int MAX_BLOCK_ROW_COUNT = 256;
 
+    /** A power of two that keeps the chains of a full table short. */
     private static final int BUCKET_COUNT = 1 << 16;
+
     private static final long[] NO_BUCKETS = {};
 
     /** Holds the answers of the largest shed, whose duplicate looks them all up. */

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.RowBlockHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,9 +24,10 @@ final class RowQueue<T extends MessageLite> {
     /** A burst of this many placements pays nothing for packing. */
     static final int MAX_RECENT_ROW_COUNT = 4096;
 
+    /** Packs large rows sooner. */
     private static final int MAX_RECENT_BYTES = 2 << 20;
+    /** What an unpacked row takes on the heap beyond its encoded size. */
     private static final int RECENT_ROW_OVERHEAD_BYTES = 200;
-    private static final int TARGET_BLOCK_BYTES = 64 << 10;
 
     /** A row expires with the newest of its block, and so this much later at most. */
     private static final long MAX_BLOCK_DURATION = Timing.fromMillis(1000);
@@ -149,7 +151,7 @@ final class RowQueue<T extends MessageLite> {
         int sizeBytes = 0;
         for (Row<T> row : candidates) {
             if (rows.size() == PackedRowQueue.MAX_BLOCK_ROW_COUNT
-                    || sizeBytes >= TARGET_BLOCK_BYTES
+                    || sizeBytes >= WorkLimits.CHUNK_BYTES
                     || (!rows.isEmpty() && row.timeNanos() - rows.getFirst().timeNanos() > MAX_BLOCK_DURATION)) {
                 break;
             }

@@ -10,8 +10,6 @@ public final class Checkpoints {
     public static final int MAX_INLINE_BYTES = 4096;
     /** The largest state of a task. */
     public static final int MAX_STATE_BYTES = 1 << 20;
-    /** The ledger format that added blobs. */
-    public static final int BLOB_FORMAT_VERSION = 3;
 
     /**
      * The checkpoint error of a task whose state is over {@link #MAX_STATE_BYTES}, which no planned move may stop. The

@@ -9,20 +9,18 @@ import java.util.List;
  * the committee. The safety argument is in journal/fallback-leases.md.
  */
 public final class Committees {
-    /** How many members may fail while the others keep their tasks: the two voters that it takes to end a quorum. */
-    public static final int TOLERATED_COUNT = Site.VOTER_COUNT / 2 + 1;
 
     /** With fewer, two voters that have a quorum could not retire a small committee by themselves. */
-    public static final int MIN_GRANTING_COUNT = TOLERATED_COUNT + 1;
+    public static final int MIN_GRANTING_COUNT = Site.QUORUM_VOTER_COUNT + 1;
 
     /** A smaller site has no committee, since too few of its nodes would survive the loss of its quorum. */
-    public static final int MIN_NODE_COUNT = MIN_GRANTING_COUNT + TOLERATED_COUNT;
+    public static final int MIN_NODE_COUNT = MIN_GRANTING_COUNT + Site.QUORUM_VOTER_COUNT;
 
     private Committees() {}
 
     /** Returns how many members' promises grant a lease. */
     public static int getGrantingCount(Committee committee) {
-        return Math.max(MIN_GRANTING_COUNT, committee.getMembersCount() - TOLERATED_COUNT);
+        return Math.max(MIN_GRANTING_COUNT, committee.getMembersCount() - Site.QUORUM_VOTER_COUNT);
     }
 
     /** Returns how many members leave too few others to grant a lease: three at most. */
@@ -32,7 +30,9 @@ public final class Committees {
 
     /** Lists the members that collect the promises, one of which is alive whenever enough members are. */
     public static List<CommitteeMember> listRelays(Committee committee) {
-        return committee.getMembersList().subList(0, Math.min(committee.getMembersCount(), TOLERATED_COUNT + 1));
+        return committee
+                .getMembersList()
+                .subList(0, Math.min(committee.getMembersCount(), Site.QUORUM_VOTER_COUNT + 1));
     }
 
     public static CommitteeMember createMember(int node, long incarnation) {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 
 /** An immutable list of a city's sites. It says nothing about load or round trips. */
 public final class Directory {
+    /** Every node holds the whole directory, and every leader surveys it. */
     public static final int MAX_SITE_COUNT = 10_000;
 
     private final Map<String, Site> sitesById = new LinkedHashMap<>();

@@ -2,6 +2,7 @@ package io.edgebid.core.model;
 
 /** Orders a task's executions: by the origin's epoch, then by the host's start count within it. */
 public final class FencingToken {
+    /** The last four decimal digits of a token, so that a reader can see its epoch. */
     public static final int MAX_START_COUNT = 9_999;
 
     private FencingToken() {}

@@ -8,6 +8,7 @@ import java.util.List;
 
 /** The size limit of a frame, and the splitting of lists that could exceed it. */
 public final class FrameLimits {
+    /** Bounds what one peer can make a node buffer and decode. */
     public static final int MAX_FRAME_BYTES = 4 << 20;
 
     /** The size of a frame's one long list. The rest is for its other fields. */

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code camera}, the default, or {@code chat}. It only sets the load time of a simulated model
  */
 public record ModelHint(String model, @Nullable String kind, int acceleratorSlots, int memoryMib, int taskCount) {
+    /** The API's limit on a task's model name. */
     private static final int MAX_MODEL_BYTES = 256;
+    /** In slots, MiB or tasks. It fits the 32-bit fields of a message. */
     public static final int MAX_AMOUNT = 1_000_000_000;
 
     public ModelHint {

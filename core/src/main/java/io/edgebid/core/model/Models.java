@@ -8,8 +8,6 @@ import java.util.zip.CRC32C;
 
 /** Tells other sites about models compactly, and limits how many a site keeps track of. A site decides by the names. */
 public final class Models {
-    /** From this format on, a worker keeps models without tasks and reports them. */
-    public static final int CACHE_FORMAT_VERSION = 4;
 
     /** The models whose demand a site estimates, and that it reports as warm. */
     public static final int MAX_TRACKED_COUNT = 256;

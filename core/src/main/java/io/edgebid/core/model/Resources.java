@@ -5,6 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An amount of each of the three resources. */
 public record Resources(long acceleratorSlots, long memoryMib, long uplinkMbps) {
+
+    /** In the resource's own unit. In binary, 100 * 0.29 is just under 29. */
+    private static final double ROUNDING_TOLERANCE = 1e-6;
+
     public static final Resources ZERO = new Resources(0, 0, 0);
 
     public static Resources of(TaskSpec spec) {
@@ -33,8 +37,7 @@ public record Resources(long acceleratorSlots, long memoryMib, long uplinkMbps) 
     }
 
     private static long scale(long amount, double fraction) {
-        // In binary, 100 * 0.29 is just under 29.
-        return (long) (amount * fraction + 1e-6);
+        return (long) (amount * fraction + ROUNDING_TOLERANCE);
     }
 
     /** Returns by how much each resource is over {@code limit}, or 0 where it is not. */

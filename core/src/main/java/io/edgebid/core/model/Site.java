@@ -11,11 +11,14 @@ import java.util.List;
  * @param machines by machine index
  */
 public record Site(String id, String district, long uplinkMbps, List<Machine> machines, SitePolicy policy) {
+    /** The fewest of which a majority survives one crash. */
     public static final int VOTER_COUNT = 3;
-    public static final int MAX_MACHINE_COUNT = 1_000;
 
-    /** One voter then sends the largest checkpoint within a second. */
-    private static final int MIN_DEFAULT_CHECKPOINT_RATE_MBPS = 30;
+    /** A majority. Data on this many disks is durable, and the failure of this many voters ends the quorum. */
+    public static final int QUORUM_VOTER_COUNT = VOTER_COUNT / 2 + 1;
+
+    /** Bounds the scan of each admission, and a listing of the machines. */
+    public static final int MAX_MACHINE_COUNT = 1_000;
 
     public Site {
         machines = List.copyOf(machines);
@@ -62,12 +65,6 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
             padded.add(Machine.createAbsent(padded.size()));
         }
         return new Site(id, district, uplinkMbps, padded, policy);
-    }
-
-    /** Returns the site's rate for large checkpoints. The default leaves half of the uplink to other traffic. */
-    public long resolveCheckpointRateMbps() {
-        Integer rateMbps = policy.checkpointRateMbps();
-        return rateMbps != null ? rateMbps : Math.max(MIN_DEFAULT_CHECKPOINT_RATE_MBPS, uplinkMbps / 2);
     }
 
     public Resources sumCapacity() {

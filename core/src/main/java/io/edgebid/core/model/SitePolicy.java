@@ -47,19 +47,34 @@ public record SitePolicy(
 
     public static final String ANY_ORIGIN = "*";
 
+    /** The gap between the watermarks keeps a returned task from being shed again. */
     private static final double DEFAULT_LOW_TO_HIGH_RATIO = 0.85;
+    /** Outlasts a burst, so that a task moves at most once in it. */
     private static final double DEFAULT_MOVE_COOLDOWN_S = 30;
+    /** Returns are not urgent, and must not cause a burst of their own. */
     private static final double DEFAULT_RETURNS_PER_SECOND = 10;
 
+    /** A day. A larger value is probably in the wrong unit. */
+    private static final int MAX_MOVE_COOLDOWN_S = 86_400;
+
+    /** Keeps returns a small part of a leader's work. */
+    private static final int MAX_RETURNS_PER_SECOND = 100;
+
+    /** A larger value is probably in the wrong unit. */
+    private static final int MAX_CHECKPOINT_RATE_MBPS = 100_000;
+
+    /** The highest priority level that the API accepts for a task. */
+    private static final int MAX_PRIORITY = 9;
+
     public SitePolicy {
-        checkRange("checkpoint_rate_mbps", checkpointRateMbps, 1, 100_000);
+        checkRange("checkpoint_rate_mbps", checkpointRateMbps, 1, MAX_CHECKPOINT_RATE_MBPS);
         checkRange("high_watermark", highWatermark, 0, 1);
         checkRange("low_watermark", lowWatermark, 0, Objects.<Number>requireNonNullElse(highWatermark, 1));
         checkRange("reserved_fraction", reservedFraction, 0, 1);
-        checkRange("reserved_priority", reservedPriority, 0, 9);
+        checkRange("reserved_priority", reservedPriority, 0, MAX_PRIORITY);
         checkRange("hosting_fraction", hostingFraction, 0, 1);
-        checkRange("move_cooldown_s", moveCooldownS, 1, 86_400);
-        checkRange("returns_per_second", returnsPerSecond, 0, 100);
+        checkRange("move_cooldown_s", moveCooldownS, 1, MAX_MOVE_COOLDOWN_S);
+        checkRange("returns_per_second", returnsPerSecond, 0, MAX_RETURNS_PER_SECOND);
         checkRange("cache_fraction", cacheFraction, 0, 1);
         if (warmModels != null) {
             warmModels = List.copyOf(warmModels);
@@ -187,7 +202,7 @@ public record SitePolicy(
     }
 
     public long computeCooldownNanos() {
-        return Timing.fromMillis(1000 * Objects.requireNonNullElse(moveCooldownS, DEFAULT_MOVE_COOLDOWN_S));
+        return Timing.fromSeconds(Objects.requireNonNullElse(moveCooldownS, DEFAULT_MOVE_COOLDOWN_S));
     }
 
     public SitePolicy withCacheFraction(double fraction) {

@@ -1,9 +1,9 @@
 package io.edgebid.core.model;
 
-/** The durations that the promises depend on, in nanoseconds. */
+/** The durations that the promises depend on, or that several packages share, in nanoseconds. */
 public final class Timing {
     /** Every request is answered within this time. Each deadline below is an age of the request, derived from it. */
-    private static final long REQUEST_TIMEOUT = fromMillis(2000);
+    public static final long REQUEST_TIMEOUT = fromMillis(2000);
     /** For the gateway's tick and a garbage collection. */
     private static final long GATEWAY_BUDGET = fromMillis(130);
     /** For a paced commit, and a stall of 200 ms at a leader whose timers already run late. */
@@ -15,7 +15,7 @@ public final class Timing {
 
     /** The node that received the request stops waiting for the leader: 1.87 s. */
     public static final long ANSWER_DEADLINE = REQUEST_TIMEOUT - GATEWAY_BUDGET;
-    /** A placed task is answered as not started: 1.6 s. */
+    /** A placed task is answered as not started, and a gateway that has heard no leader gives up: 1.6 s. */
     public static final long START_DEADLINE = ANSWER_DEADLINE - COMMIT_BUDGET;
     /** The same with evidence of a fault: 1.4 s. */
     public static final long FAULTY_START_DEADLINE = ANSWER_DEADLINE - FAILOVER_BUDGET;
@@ -25,18 +25,44 @@ public final class Timing {
     public static final long SUSPENSION_DEADLINE = DECISION_DEADLINE + HANDOVER_BUDGET / 4;
     /** The winner of a task that is slow to stop is asked to commit the capacity: 1 s. */
     public static final long PREPARATION_DEADLINE = FAULTY_START_DEADLINE - HANDOVER_BUDGET;
-    /** Replaces ANSWER_DEADLINE if no leader has been heard for this long. The rest of the 2 s absorbs garbage collection pauses. */
-    public static final long LEADERLESS_ANSWER_DEADLINE = fromMillis(1600);
 
+    /** Outlasts a request, and leaves time for a failover within the 3 s after which a hold must be gone. */
     public static final long HOLD_TIMEOUT = fromMillis(2200);
+    /** Outlasts several elections in a row. The tasks of a failed machine restart only after it. */
     public static final long WORKER_LEASE = fromMillis(3000);
+    /** Each heartbeat renews the worker lease, which thus survives several lost ones. */
     public static final long WORKER_HEARTBEAT_INTERVAL = fromMillis(500);
+    /** Survives an outage of 2 s that begins when a renewal is due. */
     public static final long SITE_LEASE = fromMillis(4000);
-    /** Without news of a task for this long, its origin no longer says that it is ready. Twice the interval of renewals. */
+
+    /** A renewal lists every task, so it is rare. Sites that share a lease hear each other this often. */
+    public static final long SITE_LEASE_RENEWAL_INTERVAL = fromMillis(1000);
+
+    /**
+     * Two missed renewals. A site that is silent for this long is suspected, and its tasks no longer count as ready.
+     */
     public static final long READINESS_TIMEOUT = fromMillis(2000);
+
+    /** Longer than any failover or request. After this much silence, nothing waits for a site any more. */
+    public static final long OUTAGE_TIMEOUT = fromMillis(3000);
+
+    /** A host or witness whose link is down for this long is replaced, even if other sites reach it. */
+    public static final long LINK_TIMEOUT = fromMillis(10_000);
+
+    /** A leader that is silent for this long has been replaced, so another try reaches its successor. */
+    public static final long LEADER_CHANGE_TIMEOUT = fromMillis(400);
+
+    /** Two commits and a busy process at the receiver. An unanswered message is then sent again. */
+    public static final long REPLY_TIMEOUT = fromMillis(200);
 
     /** A node's periodic work runs at multiples of this on its clock, so that it all shares one wake-up. */
     public static final long TICK_INTERVAL = fromMillis(100);
+
+    /** Between the reviews of a request that waits. It divides the differences between the stage deadlines. */
+    public static final long POLL_INTERVAL = fromMillis(25);
+
+    /** Due times are rounded up to this, so that the timers of a burst share wake-ups. */
+    public static final long TIMER_RESOLUTION = fromMillis(5);
 
     /** How long outcomes and ended tasks are kept: ten minutes on the fastest clock. */
     public static final long RETENTION = addDrift(fromMillis(600_000));
@@ -44,7 +70,7 @@ public final class Timing {
     /** A time before every clock reading, far enough from the limits of a long to subtract safely. */
     public static final long NEVER = -(1L << 61);
 
-    /** Every clock is assumed to run within 1% of real time. */
+    /** As a ratio to real time. Every clock is assumed to run within 1% of it. */
     public static final double MIN_CLOCK_RATE = 0.99;
 
     /** The rates of two clocks may differ by 2%; 1/40 leaves slack. */
@@ -65,6 +91,23 @@ public final class Timing {
     public static long computeTickDelay(long nowNanos) {
         long marginNanos = TICK_INTERVAL / 100;
         return TICK_INTERVAL + marginNanos - Math.floorMod(nowNanos + marginNanos, TICK_INTERVAL);
+    }
+
+    /** Rounds {@code ageNanos} to the nearest tick, so that timer jitter does not delay periodic work by a whole one. */
+    public static boolean isDueAtTick(long ageNanos, long intervalNanos) {
+        return ageNanos > intervalNanos - TICK_INTERVAL / 2;
+    }
+
+    public static long fromSeconds(double seconds) {
+        return fromMillis(1000 * seconds);
+    }
+
+    public static long fromMicros(long micros) {
+        return micros * 1000;
+    }
+
+    public static double toSeconds(double nanos) {
+        return nanos / 1e9;
     }
 
     public static long toMicros(long nanos) {

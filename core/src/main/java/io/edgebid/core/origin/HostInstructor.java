@@ -6,6 +6,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
@@ -122,7 +123,7 @@ final class HostInstructor {
 
     /** A site of release 0.2.0 would ignore a blob. It can have won a task whose state became one only at its stop. */
     boolean acceptsCheckpoint(String site, Checkpoint checkpoint) {
-        return !checkpoint.hasBlob() || hasFormat(site, Checkpoints.BLOB_FORMAT_VERSION);
+        return !checkpoint.hasBlob() || hasFormat(site, Formats.RELEASE_0_3);
     }
 
     /** Returns whether another site's reply is overdue. */

@@ -25,7 +25,7 @@ public final class Prober {
     /** Keeps the steady rate at ten probes a second, however many candidates there are. */
     private static final long INTERVAL_PER_CANDIDATE = Timing.fromMillis(100);
     /** For neighbors, and for hosts, whose tasks must move when the link degrades. */
-    private static final long WATCHED_INTERVAL = Timing.fromMillis(2000);
+    public static final long WATCHED_INTERVAL = Timing.fromMillis(2000);
 
     /** How long a burst is assumed to continue after its latest task. */
     private static final long BURST_DURATION = Timing.fromMillis(1000);

@@ -31,6 +31,9 @@ public final class FallbackLease {
     /** Between the requests of a member that has a fallback lease. One without asks at every step. */
     private static final long RENEWAL_INTERVAL = Timing.WORKER_HEARTBEAT_INTERVAL / 2;
 
+    /** Longer than a sort of a large site's promises, and negligible against the lease. */
+    private static final long RELAY_UPDATE_INTERVAL = Timing.fromMillis(10);
+
     private final CommitteeMember self;
     private final Worker worker;
     private final Sender sender;
@@ -58,7 +61,7 @@ public final class FallbackLease {
         this.sender = sender;
     }
 
-    /** Called every {@link Worker#STEP_INTERVAL}. */
+    /** Called every {@link Timing#TICK_INTERVAL}. */
     public void step(long nowNanos) {
         if (!member || worker.getLeaseExpiryNanos() - nowNanos > Timing.WORKER_LEASE - LEADERLESS_AGE) {
             relayNanosByNode.clear();
@@ -147,7 +150,7 @@ public final class FallbackLease {
     /** Not for every request, since a sort of a large site's promises takes longer than the time between two. */
     private void updateRelayExpiry(long nowNanos) {
         int spareCount = promiseStartNanosByNode.size() - Committees.getGrantingCount(committee);
-        if (spareCount >= 0 && nowNanos - relayUpdateNanos >= Worker.STEP_INTERVAL / 10) {
+        if (spareCount >= 0 && nowNanos - relayUpdateNanos >= RELAY_UPDATE_INTERVAL) {
             relayUpdateNanos = nowNanos;
             long[] startsNanos = promiseStartNanosByNode.values().stream()
                     .mapToLong(Long::longValue)

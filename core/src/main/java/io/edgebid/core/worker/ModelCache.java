@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * says or omits, it keeps each machine's tasks and models within its memory.
  */
 final class ModelCache {
-    /** Lists that changed are reported once. All are repeated this often, which repairs a loss. */
-    private static final long REFRESH_INTERVAL = Timing.WORKER_LEASE;
 
     /** The lists of further machines wait for the next heartbeat, so that a report fits in a frame. */
     private static final int MAX_REPORT_BYTES = 64 << 10;
@@ -115,7 +113,8 @@ final class ModelCache {
     }
 
     List<MachineModels> takeChanges(long nowNanos) {
-        if (nowNanos - refreshNanos >= REFRESH_INTERVAL && !store.equals(ModelStore.NONE)) {
+        // Lists that changed are reported once. All are repeated once per lease, which repairs a loss.
+        if (nowNanos - refreshNanos >= Timing.WORKER_LEASE && !store.equals(ModelStore.NONE)) {
             refreshNanos = nowNanos;
             for (int machine = 0; machine < machines.size(); machine++) {
                 if (isOwnMachine(machine)) {

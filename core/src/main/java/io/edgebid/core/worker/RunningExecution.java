@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** A worker's state for an execution that has started and not yet ended. */
 final class RunningExecution {
     /** A longer gap between steps was a pause, which does not count as running time. */
-    private static final long MAX_STEP_DURATION = 2 * Worker.STEP_INTERVAL;
+    private static final long MAX_STEP_DURATION = 2 * Timing.TICK_INTERVAL;
     /** Every second heartbeat. This limits the ledger writes that a task can cause. */
-    private static final long CHECKPOINT_INTERVAL = 2 * Timing.WORKER_HEARTBEAT_INTERVAL - Worker.STEP_INTERVAL;
+    private static final long CHECKPOINT_INTERVAL = 2 * Timing.WORKER_HEARTBEAT_INTERVAL - Timing.TICK_INTERVAL;
 
     final Assignment assignment;
     final TaskExecutor.Execution execution;

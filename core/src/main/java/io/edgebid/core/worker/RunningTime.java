@@ -1,6 +1,7 @@
 package io.edgebid.core.worker;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 
 /** A task's running time, as one execution adds to it. */
@@ -21,7 +22,7 @@ final class RunningTime {
     }
 
     long getElapsedMs() {
-        return initialMs + workingNanos / 1_000_000;
+        return initialMs + (long) Timing.toMillis(workingNanos);
     }
 
     /**

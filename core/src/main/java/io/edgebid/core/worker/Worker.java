@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's side of the exchange with its site's leader: applies the commands in order, and sends the reports. */
 public final class Worker {
-    public static final long STEP_INTERVAL = Timing.TICK_INTERVAL;
 
     /** A renewal is this overdue only if the site has no leader, and the rest of the lease is then needed to stop. */
     private static final long MIN_EVACUATION_LEASE = Timing.WORKER_LEASE / 2;
@@ -95,7 +94,7 @@ public final class Worker {
         return executions.getLeaseExpiryCount();
     }
 
-    /** Does one unit of work for every task. Called every {@link #STEP_INTERVAL}. */
+    /** Does one unit of work for every task. Called every {@link Timing#TICK_INTERVAL}. */
     public void step(long nowNanos) {
         models.step(nowNanos);
         executions.step(nowNanos);
@@ -106,7 +105,7 @@ public final class Worker {
             // No leader may be left to cancel them.
             preparations.retainPreparations(List.of());
         }
-        if (nowNanos - heartbeatNanos > Timing.WORKER_HEARTBEAT_INTERVAL - STEP_INTERVAL / 2) {
+        if (Timing.isDueAtTick(nowNanos - heartbeatNanos, Timing.WORKER_HEARTBEAT_INTERVAL)) {
             leases.removeExpired(nowNanos);
             sendHeartbeat(nowNanos);
         } else {

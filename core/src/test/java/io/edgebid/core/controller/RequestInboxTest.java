@@ -12,6 +12,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ForwardedRequest;
@@ -51,7 +52,7 @@ class RequestInboxTest implements Quorum {
         List<Frame> frames = runBatch();
 
         assertThat(frames).anyMatch(frame -> frame.getWorkerCommand().getWorkerLeaseNanos() > 0);
-        assertThat(frames).filteredOn(Frame::hasReply).hasSize(RequestInbox.MAX_BATCH_COUNT);
+        assertThat(frames).filteredOn(Frame::hasReply).hasSize(WorkLimits.MAX_REQUESTS_PER_BATCH);
     }
 
     @Test
@@ -64,9 +65,9 @@ class RequestInboxTest implements Quorum {
 
     @Test
     void dropsRequestsPastItsLimit() {
-        sendRequests(RequestInbox.MAX_REQUEST_COUNT + 1);
+        sendRequests(WorkLimits.MAX_BACKLOG_COUNT + 1);
 
-        assertThat(countReplies()).isEqualTo(RequestInbox.MAX_REQUEST_COUNT);
+        assertThat(countReplies()).isEqualTo(WorkLimits.MAX_BACKLOG_COUNT);
     }
 
     private void sendRequests(int requestCount) {

@@ -50,7 +50,7 @@ record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
         Interval lease = new Interval(execution.stopUs() - FaultTimeline.MAX_LEASE_US, execution.stopUs());
         if (hasCommittee(site)
                 && faults.listQuorumOutages(site).stream().anyMatch(outage -> outage.overlaps(lease))
-                && outages.stream().map(MachineOutage::process).distinct().count() <= Committees.TOLERATED_COUNT
+                && outages.stream().map(MachineOutage::process).distinct().count() <= Site.QUORUM_VOTER_COUNT
                 && outages.stream()
                         .allMatch(machine -> machine.machine() != execution.machine()
                                 && machine.outage().scheduledUs() > execution.startUs() + MAX_JOIN_US)) {

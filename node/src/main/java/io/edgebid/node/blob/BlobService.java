@@ -31,6 +31,9 @@ public final class BlobService implements BlobStore {
 
     private static final int MAX_DELETION_COUNT = 16_384;
 
+    /** One voter then sends the largest checkpoint within a second. */
+    private static final long MIN_DEFAULT_RATE_MBPS = 30;
+
     /** What the service needs to know about its node. */
     public interface Owner {
         /** Returns the blobs that the node's ledger names, or none unless it is a voter. */
@@ -78,11 +81,7 @@ public final class BlobService implements BlobStore {
         this.inSiteSender = new BlobSender(loop, sender, blobs, buffers, () -> IN_SITE_RATE_MBPS);
         // Other sites spread their requests over the voters.
         this.crossSiteSender = new BlobSender(
-                loop,
-                sender,
-                blobs,
-                buffers,
-                () -> (double) owner.getSite().resolveCheckpointRateMbps() / Site.VOTER_COUNT);
+                loop, sender, blobs, buffers, () -> (double) resolveRateMbps(owner.getSite()) / Site.VOTER_COUNT);
     }
 
     /** Reads the names of the stored blobs, which blocks. */
@@ -178,5 +177,11 @@ public final class BlobService implements BlobStore {
 
     private static List<NodeId> toNodeIds(String site, List<Integer> indexes) {
         return indexes.stream().map(index -> new NodeId(site, index)).toList();
+    }
+
+    /** Returns the site's rate for large checkpoints. The default leaves half of the uplink to other traffic. */
+    private static long resolveRateMbps(Site site) {
+        Integer rateMbps = site.policy().checkpointRateMbps();
+        return rateMbps != null ? rateMbps : Math.max(MIN_DEFAULT_RATE_MBPS, site.uplinkMbps() / 2);
     }
 }

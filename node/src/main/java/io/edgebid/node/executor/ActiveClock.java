@@ -1,6 +1,6 @@
 package io.edgebid.node.executor;
 
-import io.edgebid.core.worker.Worker;
+import io.edgebid.core.model.Timing;
 
 /**
  * The clock of a process's timeouts. It stands still while the node is paused, since the node then reads no report and
@@ -13,7 +13,7 @@ final class ActiveClock {
     synchronized long readNanos() {
         long previousNanos = readingNanos;
         readingNanos = System.nanoTime();
-        if (readingNanos - previousNanos <= 2 * Worker.STEP_INTERVAL) {
+        if (readingNanos - previousNanos <= 2 * Timing.TICK_INTERVAL) {
             activeNanos += readingNanos - previousNanos;
         }
         return activeNanos;

@@ -1,7 +1,6 @@
 package io.edgebid.node.executor;
 
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.worker.Worker;
 
 /** Has the watchdog enforce one task's lease until the task can no longer publish. Callable from any thread. */
 final class LeaseDeadline {
@@ -10,7 +9,7 @@ final class LeaseDeadline {
     /** A running worker kills just the affected task, at least 150 ms before that. */
     static final long KILL_MARGIN = Timing.fromMillis(400);
     /** A model server has the first half of those 150 ms to stop the task, and the node the second to kill the server. */
-    static final long SERVER_KILL_MARGIN = (KILL_MARGIN - Worker.STEP_INTERVAL + WATCHDOG_MARGIN) / 2;
+    static final long SERVER_KILL_MARGIN = (KILL_MARGIN - Timing.TICK_INTERVAL + WATCHDOG_MARGIN) / 2;
 
     private final ProcessContext context;
     private long expiryNanos;

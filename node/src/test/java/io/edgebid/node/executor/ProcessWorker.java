@@ -149,7 +149,7 @@ final class ProcessWorker implements AutoCloseable {
 
     private void stepWorker() {
         worker.step(loop.nanoTime());
-        loop.schedule(Worker.STEP_INTERVAL, this::stepWorker);
+        loop.schedule(Timing.TICK_INTERVAL, this::stepWorker);
     }
 
     private void sendCommand(WorkerCommand.Builder command) {

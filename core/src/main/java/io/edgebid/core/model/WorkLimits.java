@@ -1,0 +1,21 @@
+package io.edgebid.core.model;
+
+/** Bounds each step of a leader's work, since Raft's heartbeats and the lease renewals wait behind it. */
+public final class WorkLimits {
+    /** The client requests of one batch: a few milliseconds of work. */
+    public static final int MAX_REQUESTS_PER_BATCH = 128;
+
+    /**
+     * For each kind of work on many tasks. All of a large site's at once would block the leader for longer than its
+     * timeout, and then each successor too (journal/stalls.md).
+     */
+    public static final int MAX_TASKS_PER_TICK = 1000;
+
+    /** The data that is encoded or compressed in one step: a log entry, a part of an answer, or a block of rows. */
+    public static final int CHUNK_BYTES = 64 << 10;
+
+    /** The requests that wait at a leader, or at a gateway in each class. Two of the largest sheds fit. */
+    public static final int MAX_BACKLOG_COUNT = 20_000;
+
+    private WorkLimits() {}
+}
