@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * names its model. Admission ignores idle copies, and the command that starts a task evicts those that no longer fit.
  */
 public final class CachePlanner {
-    private static final long PLANNING_INTERVAL = Timing.fromMillis(1000);
+    /** Bounds the time for which a round blocks the leader of a large site. */
     private static final int MAX_MACHINES_PER_ROUND = 64;
 
     /** Leaves most of a disk's bandwidth to a task's own load, and still fills a machine within its longest load. */
@@ -60,7 +60,7 @@ public final class CachePlanner {
 
     /** Starts at most one load on each machine in each round. */
     public void tick() {
-        if (context.getAge(roundNanos) < PLANNING_INTERVAL) {
+        if (context.getAge(roundNanos) < Timing.PLANNING_INTERVAL) {
             return;
         }
         table.getDemand()

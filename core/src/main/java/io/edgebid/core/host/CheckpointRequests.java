@@ -1,7 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.lease.WorkerLeases;
-import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.Reservation;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class CheckpointRequests {
     /** {@code onStored} gets the reservation once that has the newest state, unless a later request replaces this one. */
     void requestCheckpoint(Reservation reservation, long requestId, Consumer<Reservation> onStored) {
         if (executions.findProgress(reservation) == null
-                || workers.lacksFormat(reservation.getMachine(), Cutovers.FORMAT_VERSION)) {
+                || workers.lacksFormat(reservation.getMachine(), Formats.RELEASE_0_4)) {
             onStored.accept(reservation);
         } else {
             requestsByExecutionId.put(reservation.getExecutionId(), new Request(requestId, onStored));

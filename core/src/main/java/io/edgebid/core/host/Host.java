@@ -3,7 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
@@ -74,7 +74,7 @@ public final class Host {
         return reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 && reservation.getEpoch() == 0
                 && prepare.getRevision() > reservation.getPreparationRevision()
-                && context.getLedger().hasFormat(Cutovers.FORMAT_VERSION);
+                && context.getLedger().hasFormat(Formats.RELEASE_0_4);
     }
 
     public void handleCheckpointRequest(String origin, CheckpointRequest request) {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
@@ -125,7 +125,7 @@ final class PreparationTable {
         reported.forEach(preparation -> statuses.put(preparation.getHoldId(), preparation.getStatus()));
         for (Entry entry : List.copyOf(entries.values())) {
             PreparationStatus status = statuses.getOrDefault(entry.holdId, PreparationStatus.getDefaultInstance());
-            if (workers.lacksFormat(entry.machine, Cutovers.FORMAT_VERSION)) {
+            if (workers.lacksFormat(entry.machine, Formats.RELEASE_0_4)) {
                 // It cannot be more prepared than it is.
                 setStatus(
                         entry,

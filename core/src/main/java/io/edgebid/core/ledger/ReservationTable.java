@@ -27,7 +27,7 @@ public final class ReservationTable {
     private static final int MAX_TOMBSTONE_COUNT = 8192;
 
     /** Each lease renewal lists them. */
-    static final int MAX_COUNT_PER_FOREIGN_ORIGIN = 4096;
+    public static final int MAX_COUNT_PER_FOREIGN_ORIGIN = 4096;
 
     /** The holds of one origin. */
     public record HoldTotal(int count, Resources resources) {

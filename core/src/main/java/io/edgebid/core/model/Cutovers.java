@@ -4,8 +4,6 @@ import io.edgebid.core.proto.MoveCause;
 
 /** How long a task may keep running at its source while its destination prepares. Durations are in nanoseconds. */
 public final class Cutovers {
-    /** The ledger format that added preparations during which the source runs. */
-    public static final int FORMAT_VERSION = 4;
 
     /** The limit of max_preparation_s. It is above the load time of the largest models. */
     public static final long MAX_PREPARATION = Timing.fromMillis(600_000);

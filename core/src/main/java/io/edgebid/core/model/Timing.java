@@ -61,6 +61,18 @@ public final class Timing {
     /** Between the reviews of a request that waits. It divides the differences between the stage deadlines. */
     public static final long POLL_INTERVAL = fromMillis(25);
 
+    /** After a refusal of a move or an eviction that no client waits for. Several tries fit in the life of a claim. */
+    public static final long MOVE_RETRY_INTERVAL = fromMillis(500);
+
+    /** For work that is not urgent. Scanning the largest table this often takes a small part of a leader's time. */
+    public static final long PLANNING_INTERVAL = fromMillis(1000);
+
+    /** How long a burst or an overload is expected to continue after its latest request. */
+    public static final long BURST_DURATION = fromMillis(1000);
+
+    /** A burst is not assumed to last longer than this after the latest evidence of it. */
+    public static final long MAX_BURST_DURATION = fromMillis(3000);
+
     /** Due times are rounded up to this, so that the timers of a burst share wake-ups. */
     public static final long TIMER_RESOLUTION = fromMillis(5);
 
@@ -106,12 +118,17 @@ public final class Timing {
         return micros * 1000;
     }
 
-    public static double toSeconds(double nanos) {
+    public static double toSeconds(long nanos) {
         return nanos / 1e9;
     }
 
     public static long toMicros(long nanos) {
         return nanos / 1000;
+    }
+
+    /** Rounds to two decimal places. */
+    public static double toRoundedMillis(long nanos) {
+        return Math.round(nanos / 1e4) / 100.0;
     }
 
     public static double toMillis(long nanos) {

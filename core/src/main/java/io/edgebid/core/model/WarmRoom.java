@@ -7,6 +7,7 @@ import io.edgebid.core.proto.LoadReport;
  * model: the upper 24 bits of its name's hash, and the count. A collision costs only a cold bid.
  */
 public final class WarmRoom {
+    /** In tasks. The count is the low byte of an entry, and the model's hash the rest. */
     public static final int MAX_COUNT = 0xFF;
 
     private WarmRoom() {}

@@ -17,5 +17,11 @@ public final class WorkLimits {
     /** The requests that wait at a leader, or at a gateway in each class. Two of the largest sheds fit. */
     public static final int MAX_BACKLOG_COUNT = 20_000;
 
+    /** Enough negotiations to saturate a leader, so admitting or tracking more would gain nothing. */
+    public static final int MAX_OPEN_REQUEST_COUNT = 1024;
+
+    /** With this many open moves or evictions, a site starts none that can wait. Those thus pause during a burst. */
+    public static final int MAX_BACKGROUND_MOVE_COUNT = 32;
+
     private WorkLimits() {}
 }

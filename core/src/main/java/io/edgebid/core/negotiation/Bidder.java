@@ -8,6 +8,7 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Bid;
@@ -27,10 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers announcements. Every bid is backed by a durable hold on one machine, which expires unless confirmed. */
 public final class Bidder {
-    /** Past this many holds, one manager may hold only half of the uncommitted capacity. */
+    /** A manager with fewer holds is not capped, so that it can fill a small site. */
     private static final int UNCAPPED_HOLD_COUNT = 16;
 
-    private static final int MAX_OPEN_ANNOUNCEMENT_COUNT = 1024;
+    /** Of the uncommitted capacity. Leaves room for other managers if one fails while it has holds. */
+    private static final double MAX_HELD_SHARE = 0.5;
 
     private record AnnouncementKey(String origin, long attemptId) {}
 
@@ -99,7 +101,7 @@ public final class Bidder {
         if (reason != null) {
             boolean revisable = reason == DeclineReason.DECLINE_REASON_HELD
                     && announcement.getOpenNanos() > 0
-                    && openAnnouncements.size() < MAX_OPEN_ANNOUNCEMENT_COUNT;
+                    && openAnnouncements.size() < WorkLimits.MAX_OPEN_REQUEST_COUNT;
             if (revisable) {
                 long openNanos = Math.min(announcement.getOpenNanos(), Timing.DECISION_DEADLINE);
                 openAnnouncements.put(key, new OpenAnnouncement(announcement, context.getNowNanos() + openNanos));
@@ -206,7 +208,8 @@ public final class Bidder {
     private boolean isAtHoldCap(String origin) {
         ReservationTable.HoldTotal holds = reservations.getHoldTotal(origin);
         Resources held = holds.resources();
-        return holds.count() >= UNCAPPED_HOLD_COUNT && held.getDominantShare(held.plus(capacity.getFree())) >= 0.5;
+        return holds.count() >= UNCAPPED_HOLD_COUNT
+                && held.getDominantShare(held.plus(capacity.getFree())) >= MAX_HELD_SHARE;
     }
 
     private Price createPrice(long readyNanos) {

@@ -9,10 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The first step of selection: what a site's load report and its last decline say about its next answer. Pure. */
 final class BidderFilter {
+    /** A task with this few sites within its limit asks even those that were reported full. */
     private static final int ALWAYS_ASKED_SITE_COUNT = 4;
+    /**
+     * A report that a site is full counts this long per further site, which bounds the rate of futile announcements.
+     */
     private static final long VALIDITY_PER_SITE = Timing.fromMillis(20);
+    /** A site that has freed nothing for some time is assumed to stay full this many times as long. */
     private static final int STABILITY_FACTOR = 4;
+    /** Bounds that extension, so that a task with few sites still asks soon. */
     private static final int MAX_VALIDITY_FACTOR = 10;
+    /** Bounds the time for which an outdated report causes refusals. */
     private static final long MAX_VALIDITY = Timing.fromMillis(5000);
 
     /** How likely a site is to bid. */

@@ -17,7 +17,9 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
     /** Beyond the radius, room is reserved for this much further demand. A longer burst renews that as it goes. */
     private static final double FORECAST_SECONDS = 2;
 
+    /** Origins spread over more room than they are expected to take between reports (journal/selection.md). */
     private static final double SPREAD_PER_UNCERTAINTY = 1.5;
+    /** Of the eligible room, for the start of a burst, when no report shows growth yet. */
     private static final double MIN_SPREAD_SHARE = 0.05;
 
     /** A site's nearness rises by this with each spread of room that lies beyond it, and by 1 if it is reserved. */

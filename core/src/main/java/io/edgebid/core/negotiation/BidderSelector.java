@@ -21,11 +21,14 @@ import java.util.stream.Stream;
  * {@link BidderScorer} and {@link WeightedSampler}.
  */
 final class BidderSelector {
+    /** Bounds the holds that one task takes in a round. */
     private static final int MAX_BIDDER_COUNT = 8;
     /** Sites that are probably full take no holds, so a round may ask more of them. */
     private static final int MAX_UNLIKELY_BIDDER_COUNT = 32;
 
+    /** In tasks. Below 1, since the estimate for a site with room for one task decays with the report's age. */
     private static final double LIKELY_ROOM = 0.75;
+    /** In tasks of room. A site that seems full can still be drawn. */
     private static final double MIN_UNLIKELY_WEIGHT = 0.05;
     /** Outweighs steering and risk, so a cold site is drawn only after the warm ones within the radius. */
     private static final double COLD_WEIGHT = 1e-12;
@@ -39,6 +42,7 @@ final class BidderSelector {
     /** With this few likely bidders, the origin looks for further candidates. */
     private static final int SHORTAGE_SITE_COUNT = 3;
 
+    /** A site that has just declined would decline again. */
     private static final long ASK_AGAIN_DELAY = Timing.fromMillis(40);
     /** Longer than a failover, so a site that is silent for this long is not worth waiting for. */
     private static final long OUTAGE_SILENCE = Timing.fromMillis(1500);

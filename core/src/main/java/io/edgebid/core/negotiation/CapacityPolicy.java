@@ -6,6 +6,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
@@ -90,7 +91,7 @@ public final class CapacityPolicy {
         if (!context.getSite().isInAllowedDistrict(spec)) {
             return DeclineReason.DECLINE_REASON_DISTRICT;
         }
-        if (spec.getOriginLeaseRequired() && !context.getLedger().hasFormat(4)) {
+        if (spec.getOriginLeaseRequired() && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
             // A later leader may have an earlier release, which declines with this reason too.
             return DeclineReason.DECLINE_REASON_UNSPECIFIED;
         }

@@ -15,8 +15,6 @@ import java.util.List;
  * Nothing here is durable: origins repeat their claims, and a new leader plans its evictions again.
  */
 public final class ClaimTable {
-    /** Outlasts a failover of the origin, and frees the capacity as soon as an unconfirmed hold would. */
-    private static final long TIMEOUT = Timing.HOLD_TIMEOUT;
     /** However many tasks are pending, they claim only one in this many machines. */
     private static final int MACHINES_PER_CLAIM = 4;
 
@@ -53,7 +51,7 @@ public final class ClaimTable {
     }
 
     public void expireClaims() {
-        claims.removeIf(claim -> context.getAge(claim.receiptNanos()) > TIMEOUT);
+        claims.removeIf(claim -> context.getAge(claim.receiptNanos()) > Timing.HOLD_TIMEOUT);
     }
 
     boolean hasEvictionClaims() {

@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The contract net manager: announces each task in widening rounds, collects the bids and awards the best. */
 public final class Manager {
-    /** A negotiation that starts within this time of the previous one is part of a burst. */
-    private static final long BURST_GAP = Timing.fromMillis(500);
     /** How long the first bid waits for a cheaper one. */
     private static final long BID_COLLECTION_TIME = Timing.fromMillis(10);
 
@@ -43,7 +41,6 @@ public final class Manager {
     /** A shorter load is hidden by the task's preparation, and is not worth another round. */
     private static final long SLOW_LOAD = Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_OFFLOAD);
 
-    private static final long POLL_INTERVAL = Timing.fromMillis(20);
     private static final Comparator<Negotiation> URGENCY_ORDER = Comparator.comparing(
                     (Negotiation negotiation) -> negotiation.demand.isBackground())
             .thenComparing(negotiation -> negotiation.demand.spec(), Demand.URGENCY_ORDER);
@@ -85,7 +82,7 @@ public final class Manager {
 
     /** Starts a negotiation. {@code onResult} runs once, in a later {@link #advanceNegotiations}. */
     public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
-        burst = context.getAge(lastStartNanos) < BURST_GAP;
+        burst = context.getAge(lastStartNanos) < Timing.BURST_DURATION;
         lastStartNanos = context.getNowNanos();
         if (burst) {
             prober.recordBurst();
@@ -279,7 +276,7 @@ public final class Manager {
                 startRound(negotiation);
             } else if (selection.worthWaiting()) {
                 resendOverdueRequests(negotiation);
-                scheduleReview(negotiation, context.getNowNanos() + POLL_INTERVAL);
+                scheduleReview(negotiation, context.getNowNanos() + Timing.POLL_INTERVAL);
             } else {
                 finish(
                         negotiation,

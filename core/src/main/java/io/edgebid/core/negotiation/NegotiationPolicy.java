@@ -21,7 +21,15 @@ public record NegotiationPolicy(
         double reservePrice,
         double steering,
         boolean bidRevision) {
-    public static final NegotiationPolicy DEFAULT = new NegotiationPolicy(null, 1, 2, 1.1, 8, true);
+
+    /** In seconds. Just above the highest scarcity, so a site that can serve at once is awarded in advance. */
+    private static final double DEFAULT_RESERVE_PRICE = 1.1;
+
+    /** A reserved site costs as much as a certain decline. */
+    private static final double DEFAULT_STEERING_FACTOR = 8;
+
+    public static final NegotiationPolicy DEFAULT =
+            new NegotiationPolicy(null, 1, 2, DEFAULT_RESERVE_PRICE, DEFAULT_STEERING_FACTOR, true);
 
     /** Replaces the draw of bidders, so that a benchmark can compare it with a baseline. */
     public interface Addressing {

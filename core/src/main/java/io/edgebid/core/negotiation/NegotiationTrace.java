@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Whom a negotiation asked in each round, and what each replied. It explains a decision and never affects one. */
 public final class NegotiationTrace {
-    /** Of later offers, only the winner is listed. */
+    /** Bounds a trace, which is stored. Of later offers, only the winner is listed. */
     private static final int MAX_LISTED_COUNT = 48;
 
     private final List<Offer> offers = new ArrayList<>(2);

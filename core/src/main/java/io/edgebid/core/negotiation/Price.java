@@ -15,6 +15,6 @@ record Price(long readyNanos, double utilization, boolean shedding) {
     }
 
     float computeTotal() {
-        return (float) (Timing.toMillis(readyNanos) / 1000) + computeScarcity();
+        return (float) Timing.toSeconds(readyNanos) + computeScarcity();
     }
 }

@@ -9,8 +9,8 @@ import io.edgebid.core.model.Timing;
  * counts only briefly; a burst counts until well after it, however much it has freed.
  */
 public final class SheddingState {
+    /** One offload closes a site only briefly, and a few a second keep it closed. */
     private static final long DURATION_PER_MOVE = Timing.fromMillis(400);
-    private static final long MAX_DURATION = Timing.fromMillis(3000);
     /** A site that uses at most this fraction of every resource has some other reason for a move. */
     private static final double AMPLE_ROOM_UTILIZATION = 0.5;
 
@@ -37,6 +37,6 @@ public final class SheddingState {
             return;
         }
         long nowNanos = context.getNowNanos();
-        endNanos = Math.min(Math.max(endNanos, nowNanos) + DURATION_PER_MOVE, nowNanos + MAX_DURATION);
+        endNanos = Math.min(Math.max(endNanos, nowNanos) + DURATION_PER_MOVE, nowNanos + Timing.MAX_BURST_DURATION);
     }
 }

@@ -9,6 +9,7 @@ package io.edgebid.core.negotiation;
  * @param borderline the round trip is so near the task's limit that jitter often fails a bid's latency test
  */
 record SiteEstimate(long rttNanos, int size, double room, double uncertainty, boolean borderline) {
+    /** The probability that a link just within a task's limit fails the sample that verifies a bid. */
     private static final double BORDERLINE_RISK = 0.7;
 
     double getExpectedRoom() {

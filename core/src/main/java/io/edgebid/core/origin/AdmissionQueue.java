@@ -22,13 +22,10 @@ public final class AdmissionQueue {
     static final int MAX_WAITING_COUNT = 2560;
 
     /** An older request would hardly be decided in time. */
-    private static final long MAX_AGE = Timing.DECISION_DEADLINE - Timing.fromMillis(200);
+    private static final long MAX_AGE = Timing.DECISION_DEADLINE - Timing.REPLY_TIMEOUT;
 
     /** In an overload the queue never drains, so a longer wait would place no more tasks. */
     private static final long OVERLOAD_TIMEOUT = Timing.fromMillis(100);
-
-    /** An overload lasts this long after its last refusal. */
-    private static final long OVERLOAD_RETENTION = Timing.fromMillis(1000);
 
     /** When an overload begins, thousands of requests are overdue at once. */
     private static final int MAX_REFUSALS_PER_BATCH = 256;
@@ -144,7 +141,7 @@ public final class AdmissionQueue {
     /** Refusals of less urgent requests do not count, so an urgent burst is taken whole during their overload. */
     private boolean isOverloaded(int priority) {
         for (long refusalNanos : refusalNanosByPriority.tailMap(priority, true).values()) {
-            if (context.getAge(refusalNanos) < OVERLOAD_RETENTION) {
+            if (context.getAge(refusalNanos) < Timing.BURST_DURATION) {
                 return true;
             }
         }

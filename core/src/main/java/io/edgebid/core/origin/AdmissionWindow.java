@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 
 /**
  * How many admitted requests an origin may have open. As in delay-based congestion control, a request that was served
@@ -10,24 +11,22 @@ final class AdmissionWindow {
     /** The time in service beyond syncs and two round trips. Further waits are in the queue, where priority counts. */
     private static final long TARGET_DELAY = Timing.fromMillis(300);
 
-    /** Enough to saturate a leader, so a larger burst loses no time in the queue. */
-    private static final int MAX_SIZE = 1024;
-
     /** With processor time to spare, a few dozen open requests are waiting for silent sites, and cost nothing. */
-    private static final int MIN_SIZE = 64;
+    private static final int MIN_REQUEST_COUNT = 64;
 
-    private static final int SATURATED_MIN_SIZE = 12;
+    /** Without processor time to spare, further open requests only delay each other. */
+    private static final int SATURATED_MIN_REQUEST_COUNT = 12;
 
     /** The window halves at most once in a round of requests, so that a stall does not leave the leader idle. */
-    private static final double MAX_DECREASE = 0.5;
+    private static final double MAX_DECREASE_PER_REQUEST = 0.5;
 
-    private double size = MAX_SIZE;
+    private double size = WorkLimits.MAX_OPEN_REQUEST_COUNT;
     /** The requests open at the latest admission. A decrease starts here, since unused room limits nothing. */
     private int usedSize;
 
     /** {@code saturated} means that this node is short of processor time. */
     boolean hasRoom(int openCount, boolean saturated) {
-        return openCount < Math.max(size, saturated ? SATURATED_MIN_SIZE : MIN_SIZE);
+        return openCount < Math.max(size, saturated ? SATURATED_MIN_REQUEST_COUNT : MIN_REQUEST_COUNT);
     }
 
     void recordAdmission(int openCount) {
@@ -35,12 +34,13 @@ final class AdmissionWindow {
     }
 
     void recordDelay(long delayNanos) {
-        double change = Math.clamp(1 - (double) delayNanos / TARGET_DELAY, -MAX_DECREASE, 1);
-        size = Math.clamp((change < 0 ? Math.min(size, usedSize) : size) + change, 0, MAX_SIZE);
+        double change = Math.clamp(1 - (double) delayNanos / TARGET_DELAY, -MAX_DECREASE_PER_REQUEST, 1);
+        size = Math.clamp(
+                (change < 0 ? Math.min(size, usedSize) : size) + change, 0, WorkLimits.MAX_OPEN_REQUEST_COUNT);
     }
 
     /** Called when no request is open or waiting, since earlier delays then say nothing about the next burst. */
     void reset() {
-        size = MAX_SIZE;
+        size = WorkLimits.MAX_OPEN_REQUEST_COUNT;
     }
 }

@@ -4,7 +4,7 @@ import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
-import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.origin.MoveState.CuttingOver;
@@ -207,7 +207,7 @@ public final class EventRecorder {
     }
 
     private void recordPreparationStep(EventKind kind, TaskSpec spec, EventDetails.Builder details) {
-        if (context.getLedger().hasFormat(Cutovers.FORMAT_VERSION)) {
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
             writer.appendEvent(kind, spec.getId(), details);
         }
     }

@@ -24,7 +24,6 @@ import java.util.Set;
 
 /** Sends each host the prepare, confirm, suspend or release that a task's record calls for, until the host has replied. */
 final class HostInstructor {
-    private static final long RESEND_SLACK = Timing.fromMillis(150);
 
     private final LeaderContext context;
     private final PeerTable peers;
@@ -87,7 +86,7 @@ final class HostInstructor {
     }
 
     long getResendDelay(String site) {
-        return RESEND_SLACK + (context.isLocal(site) ? 0 : peers.getReplyTimeout(peers.getPeer(site)));
+        return Timing.REPLY_TIMEOUT + (context.isLocal(site) ? 0 : peers.getReplyTimeout(peers.getPeer(site)));
     }
 
     long getRttNanos(String site) {
@@ -143,7 +142,7 @@ final class HostInstructor {
         if (grant == null) {
             return;
         }
-        if (peers.getPeer(host).hasFormat(3)) {
+        if (peers.getPeer(host).hasFormat(Formats.RELEASE_0_3)) {
             context.send(host, SiteMessage.newBuilder().setPrepare(prepare.setLease(grant)));
         } else if (task.hasPreparation()) {
             // Release 0.2.0 reaches the same state by these three, since it starts nothing that names no lease.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The moves whose {@link MoveState} is undecided, at most one for each task. */
 final class MoveTable {
+    /** The largest shed fits. */
     private static final int MAX_MOVE_COUNT = 10_000;
 
     private final CapacityPolicy capacity;

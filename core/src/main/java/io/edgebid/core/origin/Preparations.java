@@ -3,7 +3,7 @@ package io.edgebid.core.origin;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.proto.CutoverDeadline;
 import io.edgebid.core.proto.OpenRequest;
@@ -47,7 +47,7 @@ final class Preparations {
 
     /** A client is told that a task on a silent host has not moved. Any other move waits, since that host may be stopping it. */
     boolean canCommitWinner(TaskRecord task, boolean requested) {
-        return context.getLedger().hasFormat(3)
+        return context.getLedger().hasFormat(Formats.RELEASE_0_3)
                 && !(requested && hosts.isSilent(task.getPlacement().getSite()));
     }
 
@@ -59,9 +59,9 @@ final class Preparations {
 
     /** Returns whether the origin, the source and the winner all understand a preparation during which the source runs. */
     boolean canKeepRunning(TaskRecord task, Placement winner) {
-        return context.getLedger().hasFormat(Cutovers.FORMAT_VERSION)
-                && hosts.hasFormat(task.getPlacement().getSite(), Cutovers.FORMAT_VERSION)
-                && hosts.hasFormat(winner.getSite(), Cutovers.FORMAT_VERSION);
+        return context.getLedger().hasFormat(Formats.RELEASE_0_4)
+                && hosts.hasFormat(task.getPlacement().getSite(), Formats.RELEASE_0_4)
+                && hosts.hasFormat(winner.getSite(), Formats.RELEASE_0_4);
     }
 
     /** Commits the decision for a task that keeps running until the winner is prepared, or until {@code cutoverNanos}. */

@@ -7,6 +7,7 @@ import io.edgebid.core.ledger.OutcomeTable;
 import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ForwardedReply;
@@ -22,8 +23,6 @@ import java.util.Set;
 
 /** Gives every copy of a request the same reply, which is committed under its idempotency key before anyone sees it. */
 public final class RequestTable {
-    /** Only a shed's plan or a drain's status can be larger, and neither has to commit atomically with anything else. */
-    private static final int MAX_PART_BYTES = 64 << 10;
 
     /** A call at a node's gateway. */
     public record Caller(int node, long callId) {}
@@ -127,11 +126,12 @@ public final class RequestTable {
         String key = request.getIdempotencyKey();
         StoredOutcome.Builder row = StoredOutcome.newBuilder().setRequestClass(request.getRequestClass());
         ByteString remaining = reply.toByteString();
+        // Only a shed's plan or a drain's status can be larger, and neither has to commit atomically.
         int partCount = 0;
-        for (; remaining.size() > MAX_PART_BYTES; remaining = remaining.substring(MAX_PART_BYTES)) {
+        for (; remaining.size() > WorkLimits.CHUNK_BYTES; remaining = remaining.substring(WorkLimits.CHUNK_BYTES)) {
             context.write(LedgerRecord.newBuilder()
                     .setPutOutcome(row.setIdempotencyKey(IdempotencyKeys.derivePartKey(key, partCount++))
-                            .setReply(remaining.substring(0, MAX_PART_BYTES))));
+                            .setReply(remaining.substring(0, WorkLimits.CHUNK_BYTES))));
             context.endTransaction();
         }
         context.write(LedgerRecord.newBuilder()

@@ -12,11 +12,6 @@ import io.edgebid.core.proto.TaskRecord;
 
 /** Answers a submission, offload or recall in time, whatever {@link MoveState} its move has reached. */
 public final class RequestTimer {
-    /** Divides the differences between the stage deadlines. */
-    private static final long REVIEW_INTERVAL = Timing.fromMillis(50);
-
-    /** Lets the task of a request that arrives late, as after a failover, start too. */
-    private static final long MIN_START_TIMEOUT = Timing.fromMillis(200);
 
     /**
      * @param faultyStartNanos when to answer if there is evidence of a fault, while a failover still fits
@@ -50,7 +45,8 @@ public final class RequestTimer {
                         taskId,
                         request,
                         firstSentNanos,
-                        Math.clamp(context.getNowNanos() + MIN_START_TIMEOUT, faultyStartNanos, startNanos),
+                        // Lets the task of a request that arrives late, as after a failover, start too.
+                        Math.clamp(context.getNowNanos() + Timing.REPLY_TIMEOUT, faultyStartNanos, startNanos),
                         startNanos),
                 firstSentNanos + Timing.PREPARATION_DEADLINE);
     }
@@ -60,8 +56,8 @@ public final class RequestTimer {
             if (requests.isOpen(deadline.request())) {
                 reviewRequest(deadline);
                 if (context.getNowNanos() < deadline.startNanos()) {
-                    long skippedCount = context.getAge(dueNanos) / REVIEW_INTERVAL;
-                    scheduleReview(deadline, dueNanos + (skippedCount + 1) * REVIEW_INTERVAL);
+                    long skippedCount = context.getAge(dueNanos) / Timing.POLL_INTERVAL;
+                    scheduleReview(deadline, dueNanos + (skippedCount + 1) * Timing.POLL_INTERVAL);
                 }
             }
         });

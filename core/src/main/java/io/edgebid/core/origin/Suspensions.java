@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a move from its award to its decision, which for a running task waits in {@link Suspending}. */
 final class Suspensions {
-    private static final long SUSPEND_RETRY_INTERVAL = Timing.fromMillis(200);
     /** A stop that began late gets this long first, so that a busy origin's ordinary moves are not prepared. */
     private static final long MIN_STOP_TIMEOUT = Timing.fromMillis(300);
 
@@ -122,7 +121,7 @@ final class Suspensions {
                             Answer.newBuilder().setRttMs(winner.getRttMs()).build());
         }
         context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
-        context.schedule(isOnAbsentMachine(task) ? 0 : SUSPEND_RETRY_INTERVAL, () -> reviewSuspension(move));
+        context.schedule(isOnAbsentMachine(task) ? 0 : Timing.REPLY_TIMEOUT, () -> reviewSuspension(move));
     }
 
     /** Repeats the suspend until the host has reported, or the move is prepared or overdue. */
@@ -153,7 +152,7 @@ final class Suspensions {
             context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
         }
         context.scheduleAt(
-                Math.min(nowNanos + SUSPEND_RETRY_INTERVAL, nowNanos < dueNanos ? dueNanos : overdueNanos),
+                Math.min(nowNanos + Timing.REPLY_TIMEOUT, nowNanos < dueNanos ? dueNanos : overdueNanos),
                 () -> reviewSuspension(move));
     }
 

@@ -19,12 +19,15 @@ import java.util.function.Predicate;
  * one per tick, measures those with room, and lets each replace a full candidate.
  */
 final class CandidateSearch {
+    /** Bounds the latency limits that wait for a trial. Clients choose them freely. */
     private static final int MAX_SHORTAGE_COUNT = 16;
 
     /** Each trial takes a probe per tick. */
     private static final int MAX_TRIAL_COUNT = 3;
 
+    /** Time for a window of probes at one per tick, and a handshake. */
     private static final long TRIAL_TIMEOUT = Timing.fromMillis(3000);
+    /** A site that failed its trial would fail again during the same burst. */
     private static final long RETRY_INTERVAL = Timing.fromMillis(30_000);
 
     /** The upper bound of a round trip turns out a little higher than its best sample. */

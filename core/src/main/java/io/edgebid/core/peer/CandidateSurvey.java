@@ -20,13 +20,17 @@ final class CandidateSurvey {
     /** The first sample includes the connection's handshake. */
     private static final int PROBES_PER_VISIT = 2;
 
+    /** Each probe may cost a handshake, and the site is not ready until the pass ends. */
     private static final int FIRST_PASS_PROBES_PER_TICK = 32;
+    /** Later passes only follow slow changes of the network. */
     private static final int LATER_PASS_TICKS_PER_PROBE = 10;
-    /** Each group is probed twice in a row, so that the second probe finds the connection open. */
-    private static final int FIRST_PASS_GROUP_SIZE = 128;
 
+    /** Lets the last probes of a pass complete their handshakes and return. */
     private static final long REPLY_WAIT = Timing.fromMillis(1000);
+
+    /** The first band ends at the tightest usual latency limit. */
     private static final double FIRST_BAND_MS = 10;
+    /** Bands grow geometrically, so that tight limits have as many candidates as loose ones. */
     private static final double BAND_RATIO = 1.75;
     /** The last band starts at 164 ms, beyond the usual limits, and only fills what the others leave. */
     private static final int BAND_COUNT = 7;
@@ -49,7 +53,7 @@ final class CandidateSurvey {
                 if (lastProbeNanos != Timing.NEVER) {
                     peers.setCandidates(chooseCandidates());
                 }
-                planPass(peers.getCandidates().isEmpty() ? FIRST_PASS_GROUP_SIZE : 1);
+                planPass(peers.getCandidates().isEmpty() ? PeerTable.MAX_CANDIDATE_COUNT : 1);
             }
             return;
         }
@@ -65,6 +69,7 @@ final class CandidateSurvey {
         List<String> siteIds = new ArrayList<>(peers.listOtherSiteIds());
         Collections.shuffle(siteIds, context.getRandom());
         for (int start = 0; start < siteIds.size(); start += groupSize) {
+            // In a row, so that the second probe finds the connection open.
             for (int visit = 0; visit < PROBES_PER_VISIT; visit++) {
                 remainingProbes.addAll(siteIds.subList(start, Math.min(siteIds.size(), start + groupSize)));
             }

@@ -22,8 +22,6 @@ public final class EnvelopeRouter {
     private static final int MAX_MESSAGES_PER_ENVELOPE = 512;
     /** Clock drift over a longer delay would make the sample useless. */
     private static final long MAX_ECHO_DELAY = Timing.fromMillis(250);
-    /** After this long, all known voters may have been replaced. */
-    private static final long VOTER_SEARCH_DELAY = Timing.fromMillis(2000);
 
     /** Takes one envelope for the given nodes of a site, each of which relays it to its leader. */
     public interface Sink {
@@ -157,7 +155,8 @@ public final class EnvelopeRouter {
         if (!peers.isSilent(peer) && peer.getReceiptNanos() != Timing.NEVER) {
             return List.of(peer.getLeader());
         }
-        if (peer.getSilenceNanos(context.getNowNanos()) < VOTER_SEARCH_DELAY
+        // After a longer silence, all known voters may have been replaced.
+        if (peer.getSilenceNanos(context.getNowNanos()) < Timing.READINESS_TIMEOUT
                 || peer.getVoters().isEmpty()) {
             return peer.getVoters();
         }

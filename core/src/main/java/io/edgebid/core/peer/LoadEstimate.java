@@ -1,5 +1,6 @@
 package io.edgebid.core.peer;
 
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -18,9 +19,6 @@ public final class LoadEstimate {
     private static final double NEARBY_FREE_FRACTION = 0.05;
     /** The age at which a report says no more than the prior. */
     private static final long REPORT_LIFETIME = Timing.fromMillis(40_000);
-
-    /** A burst is not assumed to last longer than this after the last report. */
-    private static final long MAX_EXTRAPOLATION = Timing.fromMillis(3000);
 
     /** Below 1, since a site's growth includes this origin's own tasks, and every origin avoids a site that fills. */
     private static final double UNCERTAINTY_FACTOR = 0.4;
@@ -98,7 +96,7 @@ public final class LoadEstimate {
 
     /** Returns how many tasks of this size the site gains per second, if a recent report tells. */
     public double estimateGrowth(Resources demand, long nowNanos) {
-        return nowNanos - reportNanos > MAX_EXTRAPOLATION || getReport().getGrowth() == 0
+        return nowNanos - reportNanos > Timing.MAX_BURST_DURATION || getReport().getGrowth() == 0
                 ? 0
                 : getReport().getGrowth() * declared.countFits(demand);
     }
@@ -106,7 +104,7 @@ public final class LoadEstimate {
     /** Returns how many tasks of this size other origins may have placed there between its report and {@code timeNanos}. */
     public double estimateUncertainty(Resources demand, long timeNanos) {
         long ageNanos = timeNanos - reportNanos;
-        double grownShare = getReport().getGrowth() * Timing.toMillis(Math.min(ageNanos, MAX_EXTRAPOLATION)) / 1000;
+        double grownShare = getReport().getGrowth() * Timing.toSeconds(Math.min(ageNanos, Timing.MAX_BURST_DURATION));
         double driftedShare = priorFreeFraction * Math.min(1, (double) ageNanos / REPORT_LIFETIME);
         return UNCERTAINTY_FACTOR * (grownShare + driftedShare) * declared.countFits(demand);
     }
@@ -131,7 +129,7 @@ public final class LoadEstimate {
     }
 
     private static final class FreeCapacity {
-        private static final int MAX_FIT_COUNT = 4096;
+        /** Bounds the cache of each peer. Most cities have fewer task sizes. */
         private static final int MAX_CACHED_SIZE_COUNT = 32;
 
         final LoadReport report;
@@ -188,7 +186,9 @@ public final class LoadEstimate {
         }
 
         private static long divide(long free, long demand) {
-            return demand == 0 ? MAX_FIT_COUNT : Math.min(MAX_FIT_COUNT, free / demand);
+            return demand == 0
+                    ? ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN
+                    : Math.min(ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN, free / demand);
         }
     }
 }

@@ -12,12 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Another site, as this site's leader knows it. Nothing here is durable. */
 public final class Peer {
-    /** Allows for two commits and a busy process at the peer. */
-    private static final long REPLY_SLACK = Timing.fromMillis(200);
     /** A leader that has been silent this long is replaced even by an earlier term or time, as after a loss of data. */
     private static final long LEADER_RETENTION = Timing.fromMillis(5000);
-
-    private static final long GAP_RETENTION = Timing.fromMillis(3000);
 
     private final Site site;
     private final boolean inOwnDistrict;
@@ -113,7 +109,7 @@ public final class Peer {
     }
 
     boolean hasRecentGap(long nowNanos) {
-        return nowNanos - gapNanos < GAP_RETENTION;
+        return nowNanos - gapNanos < Timing.OUTAGE_TIMEOUT;
     }
 
     long takeSequenceNumber() {
@@ -121,7 +117,7 @@ public final class Peer {
     }
 
     long getBaseReplyTimeout() {
-        return 2 * rtt.getMedianNanos() + REPLY_SLACK;
+        return 2 * rtt.getMedianNanos() + Timing.REPLY_TIMEOUT;
     }
 
     long getDeclaredSlots() {

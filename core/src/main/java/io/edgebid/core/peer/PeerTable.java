@@ -16,15 +16,11 @@ import java.util.Set;
 
 /** The sites that this leader has dealt with, and the bounded set among them that it may announce to. */
 public final class PeerTable {
+    /** Bounds a site's connections and probes, however large the city is. */
     static final int MAX_CANDIDATE_COUNT = 128;
 
-    private static final long CONTACT_LIFETIME = Timing.fromMillis(2000);
-    private static final long MAX_QUEUEING_DELAY = Timing.fromMillis(200);
-
-    /** Longer than any pause of this node that leaves it the leader. */
-    private static final long MIN_CUT_OFF_SILENCE = Timing.fromMillis(400);
-    /** By then no negotiation waits for the silent site any more. */
-    private static final long MAX_CUT_OFF_SILENCE = Timing.fromMillis(3000);
+    /** Of the moving average. It is short, so that timeouts grow early in a burst. */
+    private static final int QUEUEING_SAMPLE_COUNT = 4;
 
     private final LeaderContext context;
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
@@ -88,11 +84,11 @@ public final class PeerTable {
     public boolean isRecentlyCutOff() {
         boolean replyOverdue = false;
         for (Peer peer : candidates) {
-            if (context.getAge(peer.getReceiptNanos()) < MIN_CUT_OFF_SILENCE) {
+            if (context.getAge(peer.getReceiptNanos()) < Timing.LEADER_CHANGE_TIMEOUT) {
                 return false;
             }
             long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
-            replyOverdue |= silenceNanos >= MIN_CUT_OFF_SILENCE && silenceNanos < MAX_CUT_OFF_SILENCE;
+            replyOverdue |= silenceNanos >= Timing.LEADER_CHANGE_TIMEOUT && silenceNanos < Timing.OUTAGE_TIMEOUT;
         }
         return replyOverdue;
     }
@@ -102,7 +98,7 @@ public final class PeerTable {
         Set<Peer> candidateSet = new HashSet<>(candidates);
         return peersById.values().stream()
                 .filter(peer -> candidateSet.contains(peer)
-                        || (!candidates.isEmpty() && context.getAge(peer.getReceiptNanos()) < CONTACT_LIFETIME))
+                        || (!candidates.isEmpty() && context.getAge(peer.getReceiptNanos()) < Timing.READINESS_TIMEOUT))
                 .map(peer -> PeerSummary.newBuilder()
                         .setSite(peer.getId())
                         .setLeader(peer.getLeader())
@@ -146,6 +142,7 @@ public final class PeerTable {
     }
 
     void addQueueingDelay(long delayNanos) {
-        queueingDelayNanos += (Math.clamp(delayNanos, 0, MAX_QUEUEING_DELAY) - queueingDelayNanos) / 4;
+        queueingDelayNanos +=
+                (Math.clamp(delayNanos, 0, Timing.REPLY_TIMEOUT) - queueingDelayNanos) / QUEUEING_SAMPLE_COUNT;
     }
 }

@@ -20,29 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures round trips to the candidates at a bounded rate, and asks for the load of the nearest few, or of all in a burst. */
 public final class Prober {
+    /** Spreads the probes of all candidates, as at a burst's start, over several ticks. */
     private static final int MAX_PROBES_PER_TICK = 24;
-    private static final int NEIGHBOR_COUNT = 8;
-    /** Keeps the steady rate at ten probes a second, however many candidates there are. */
-    private static final long INTERVAL_PER_CANDIDATE = Timing.fromMillis(100);
+    /** The nearest sites, on which tight limits depend. Their load is always known, and claims go to them. */
+    public static final int NEIGHBOR_COUNT = 8;
     /** For neighbors, and for hosts, whose tasks must move when the link degrades. */
     public static final long WATCHED_INTERVAL = Timing.fromMillis(2000);
 
-    /** How long a burst is assumed to continue after its latest task. */
-    private static final long BURST_DURATION = Timing.fromMillis(1000);
-
-    private static final long SILENT_INTERVAL = Timing.fromMillis(400);
     /** The first outliers are usually a burst, which quick probing would make worse. */
     private static final long OUTLIER_INTERVAL = Timing.fromMillis(1000);
 
+    /** More outliers in a row suggest a changed link, which is then probed at every tick. */
     private static final int SLOW_OUTLIER_COUNT = 2;
-    /** Replaces a window that blocks a pending task within 4 s. */
-    private static final long BLOCKING_INTERVAL = Timing.fromMillis(150);
 
     /** A probe can get a reply through each voter. If each of those caused a probe, their number would grow exponentially. */
     private static final long MIN_SAMPLE_INTERVAL = Timing.fromMillis(2);
-
-    /** One probe in this time also asks which models its site is asked for. */
-    private static final long DEMAND_INTERVAL = Timing.fromMillis(1000);
 
     /** Takes part in the exchange of the demand for models. */
     public interface DemandExchange {
@@ -165,7 +157,7 @@ public final class Prober {
     }
 
     private boolean isReportDue(Peer peer) {
-        return context.getAge(burstNanos) < BURST_DURATION
+        return context.getAge(burstNanos) < Timing.BURST_DURATION
                 && context.getAge(peer.getLoad().getReportNanos()) >= WATCHED_INTERVAL
                 && peer.getSilenceNanos(context.getNowNanos()) == 0;
     }
@@ -174,7 +166,7 @@ public final class Prober {
         long age = context.getAge(peer.getProbeNanos());
         RttEstimator rtt = peer.getRtt();
         if (peer.getSilenceNanos(context.getNowNanos()) > 0) {
-            return age >= SILENT_INTERVAL && peers.isSilent(peer);
+            return age >= Timing.LEADER_CHANGE_TIMEOUT && peers.isSilent(peer);
         }
         if (!rtt.isSettled() || rtt.getOutlierCount() > SLOW_OUTLIER_COUNT) {
             return true;
@@ -185,7 +177,7 @@ public final class Prober {
         // A few slow samples can keep the upper bound over a limit that the median meets.
         Long limitNanos = pendingLimitsNanos.ceiling(rtt.getMedianNanos());
         if (limitNanos != null && limitNanos < rtt.getUpperBoundNanos()) {
-            return age >= BLOCKING_INTERVAL;
+            return Timing.isDueAtTick(age, Timing.REPLY_TIMEOUT);
         }
         return age >= getSteadyInterval() || (age >= WATCHED_INTERVAL && (rtt.isWide() || isWatched(peer)));
     }
@@ -195,8 +187,9 @@ public final class Prober {
     }
 
     private long getSteadyInterval() {
+        // One probe per tick, however many candidates there are.
         return Math.max(
-                WATCHED_INTERVAL, INTERVAL_PER_CANDIDATE * peers.getCandidates().size());
+                WATCHED_INTERVAL, Timing.TICK_INTERVAL * peers.getCandidates().size());
     }
 
     private void sendSpacedProbe(Peer peer) {
@@ -218,7 +211,7 @@ public final class Prober {
 
     private void sendProbe(Peer peer, boolean reportRequested) {
         peer.setProbeNanos(context.getNowNanos());
-        boolean demandRequested = context.getAge(demandNanos) >= DEMAND_INTERVAL;
+        boolean demandRequested = context.getAge(demandNanos) >= Timing.PLANNING_INTERVAL;
         if (demandRequested) {
             demandNanos = context.getNowNanos();
         }

@@ -14,13 +14,26 @@ import java.util.List;
  * is set aside, and only an unbroken series of them replaces the window.
  */
 public final class RttEstimator {
+    /** In samples. Enough to bound a link's mean round trip, and replaced within seconds. */
     static final int WINDOW_SIZE = 16;
 
     /** A window that is still wide after this many samples shows real jitter, not start-up noise. */
     private static final int SETTLED_SAMPLE_COUNT = 40;
 
+    /** Bounds the samples that can verify a bid. */
     private static final int MAX_RECENT_COUNT = 32;
+    /** Samples of a steady link differ by this much through scheduling alone. */
     private static final long NOISE = Timing.fromMillis(2);
+
+    /** A sample this many times as far above the minimum as a typical one is not ordinary jitter. */
+    private static final int SPREAD_FACTOR = 4;
+
+    /** A link counts as slower only once all but this much of its probes are, so a burst moves no task. */
+    private static final double LOWER_QUARTILE_FRACTION = 0.25;
+
+    /** Even a link without jitter is borderline this close to a limit. */
+    private static final long MIN_BORDERLINE_MARGIN = Timing.fromMillis(0.2);
+
 
     private record Sample(long startNanos, long rttNanos) {}
 
@@ -48,7 +61,7 @@ public final class RttEstimator {
 
     /** Returns the median to 0.01 ms. */
     public double getMedianMillis() {
-        return Math.round(median / 1e4) / 100.0;
+        return Timing.toRoundedMillis(median);
     }
 
     /**
@@ -85,7 +98,7 @@ public final class RttEstimator {
 
     /** Returns whether the link is within {@code limitNanos}, but by so little that jitter can fail {@link #isVerifiedWithin}. */
     public boolean isBorderline(long limitNanos) {
-        return upperBound <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median) + NOISE / 10;
+        return upperBound <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median) + MIN_BORDERLINE_MARGIN;
     }
 
     /** Returns whether more samples are unlikely to lower the upper bound by much. */
@@ -94,7 +107,7 @@ public final class RttEstimator {
         return isMeasured()
                 && (!isWide()
                         || (sampleCount >= SETTLED_SAMPLE_COUNT
-                                && window.getLast() - minimum > (upperBound - minimum) / 4));
+                                && window.getLast() - minimum > (upperBound - minimum) / SPREAD_FACTOR));
     }
 
     /** Returns whether jitter or queueing delay makes the upper bound markedly higher than the best sample. */
@@ -151,14 +164,14 @@ public final class RttEstimator {
 
     List<Integer> exportWindowMicros() {
         return window.stream()
-                .map(nanos -> Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE))
+                .map(nanos -> Math.clamp(Timing.toMicros(nanos), 0, Integer.MAX_VALUE))
                 .toList();
     }
 
     void importWindowMicros(List<Integer> samplesMicros) {
         for (int micros : samplesMicros) {
-            addToWindow(micros * 1000L);
-            addProbeSample(micros * 1000L);
+            addToWindow(Timing.fromMicros(micros));
+            addProbeSample(Timing.fromMicros(micros));
         }
         if (isMeasured()) {
             sampleCount = SETTLED_SAMPLE_COUNT;
@@ -166,7 +179,7 @@ public final class RttEstimator {
     }
 
     private long getToleranceNanos() {
-        return 4 * (median - minimum) + NOISE;
+        return SPREAD_FACTOR * (median - minimum) + NOISE;
     }
 
     private void addProbeSample(long rttNanos) {
@@ -174,7 +187,7 @@ public final class RttEstimator {
             probeSamples.removeFirst();
         }
         probeSamples.addLast(rttNanos);
-        lowerQuartile = sortSamples(probeSamples)[(probeSamples.size() - 1) / 4];
+        lowerQuartile = sortSamples(probeSamples)[(int) (LOWER_QUARTILE_FRACTION * (probeSamples.size() - 1))];
     }
 
     private static long[] sortSamples(Deque<Long> samples) {
@@ -208,7 +221,7 @@ public final class RttEstimator {
         if (isMeasured()) {
             // Each term is below the mean of uniform jitter with probability under 0.03%. The first is tight on a
             // jittery link, and the second ignores a few slow samples on a steady one.
-            upperBound = Math.min(sorted[WINDOW_SIZE - 2], median + 4 * (median - minimum));
+            upperBound = Math.min(sorted[WINDOW_SIZE - 2], median + SPREAD_FACTOR * (median - minimum));
         }
     }
 }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.ClaimHandler;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.peer.Prober;
 import io.edgebid.core.proto.ClaimQuote;
 import io.edgebid.core.proto.ClaimQuotes;
 import io.edgebid.core.proto.Claims;
@@ -31,11 +33,9 @@ import org.jspecify.annotations.Nullable;
  * ClaimHandler} for the quotes that it chooses from.
  */
 public final class ClaimSender {
-    private static final long RENEWAL_INTERVAL = Timing.fromMillis(500);
     /** Bounds a message and the work of its receiver. Less urgent tasks claim once these have been placed. */
     private static final int MAX_CLAIM_COUNT = 16;
 
-    private static final int MAX_QUERIED_SITE_COUNT = 8;
     /** How long a machine may be blocked before a better one replaces it. It doubles each time, so it outgrows any task that ends. */
     private static final long FIRST_TIMEOUT = Timing.fromMillis(5000);
 
@@ -88,7 +88,7 @@ public final class ClaimSender {
         if (!anyPlaced && (pendingTasks.isEmpty() || context.getNowNanos() < dueNanos)) {
             return;
         }
-        dueNanos = context.getNowNanos() + RENEWAL_INTERVAL;
+        dueNanos = context.getNowNanos() + Timing.MOVE_RETRY_INTERVAL;
         Map<String, Claims.Builder> claimsBySite = new LinkedHashMap<>();
         List<Peer> nearestFirst = peers.listNearestCandidates(Integer.MAX_VALUE);
         pendingTasks.keySet().stream()
@@ -124,7 +124,7 @@ public final class ClaimSender {
             claims.addQueries(demand.createAnnouncement());
             if (task.nomination != null && task.nomination.site().equals(site)) {
                 claims.addAnnouncements(demand.createAnnouncement().setMachine(task.nomination.machine()));
-            } else if (!context.isLocal(site) && !peers.getPeer(site).hasFormat(3)) {
+            } else if (!context.isLocal(site) && !peers.getPeer(site).hasFormat(Formats.RELEASE_0_3)) {
                 // Such a site gives no quotes, and chooses the machines itself.
                 claims.addAnnouncements(demand.createAnnouncement());
             }
@@ -155,7 +155,7 @@ public final class ClaimSender {
                         && peer.getLoad().fitsDeclared(Resources.of(spec))
                         && !peer.lacksModel(spec)
                         && !peers.isSilent(peer))
-                .limit(MAX_QUERIED_SITE_COUNT)
+                .limit(Prober.NEIGHBOR_COUNT)
                 .map(Peer::getId);
         return Stream.concat(Stream.of(context.getSiteId()), otherSites).toList();
     }

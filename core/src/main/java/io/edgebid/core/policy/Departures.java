@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.DrainMessage;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the tasks that a drain has stopped until they work again, which only their origins know. */
 public final class Departures {
-    private static final long POLL_INTERVAL = Timing.fromMillis(250);
-    /** Longer than any model loads. */
-    private static final long OVERDUE_AGE = Timing.fromMillis(600_000);
 
     private final LeaderContext context;
     private final Ledger ledger;
@@ -54,7 +52,7 @@ public final class Departures {
 
     /** Asks each origin about its tasks, and forgets those whose drain has ended. */
     void tick() {
-        if (context.getAge(pollNanos) < POLL_INTERVAL) {
+        if (context.getAge(pollNanos) < Timing.REPLY_TIMEOUT) {
             return;
         }
         pollNanos = context.getNowNanos();
@@ -83,7 +81,7 @@ public final class Departures {
                 .contains(departure.getHoldId())) {
             return RefusalReason.REFUSAL_REASON_NO_CAPACITY;
         }
-        return getAge(departure) > OVERDUE_AGE ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED : null;
+        return getAge(departure) > Cutovers.MAX_PREPARATION ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED : null;
     }
 
     private void answerQuery(String host, List<Departure> departures) {

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * nowhere else keeps running.
  */
 public final class Drainer {
+    /** Bounds a drain's status, which is stored as an answer. */
     private static final int MAX_LISTED_TASK_COUNT = 1000;
     /** A large drain takes about this many times as long as its tasks load. */
     private static final int MAX_WAVE_COUNT = 10;

@@ -10,6 +10,7 @@ import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Eviction;
 import io.edgebid.core.proto.EvictionRefusal;
@@ -33,12 +34,9 @@ import org.jspecify.annotations.Nullable;
  * site has won it, so a lost, repeated or refused eviction stops nothing.
  */
 public final class Evictions {
-    /** By then the origin has refused, has sent a notice, or has asked for the stop. */
-    private static final long REPLY_TIMEOUT = Timing.fromMillis(2000);
 
-    private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
+    /** An overloaded site finds new room elsewhere within this time. */
     private static final long MAX_RETRY_DELAY = Timing.fromMillis(4000);
-    private static final int MAX_BACKGROUND_COUNT = 32;
 
     private record OpenEviction(MoveCause cause, long sentNanos) {}
 
@@ -167,9 +165,9 @@ public final class Evictions {
     boolean canStartBackground() {
         return openByHoldId.values().stream()
                         .filter(open -> !isOverdue(open))
-                        .limit(MAX_BACKGROUND_COUNT)
+                        .limit(WorkLimits.MAX_BACKGROUND_MOVE_COUNT)
                         .count()
-                < MAX_BACKGROUND_COUNT;
+                < WorkLimits.MAX_BACKGROUND_MOVE_COUNT;
     }
 
     /** Returns why the latest eviction of the task for this cause failed, or null if none did. */
@@ -223,7 +221,7 @@ public final class Evictions {
     }
 
     private boolean isOverdue(OpenEviction open) {
-        return context.getAge(open.sentNanos()) > REPLY_TIMEOUT;
+        return context.getAge(open.sentNanos()) > Timing.REQUEST_TIMEOUT;
     }
 
     private void recordFailure(long holdId, RefusalReason reason) {
@@ -235,7 +233,7 @@ public final class Evictions {
                             reason,
                             context.getNowNanos(),
                             previous == null
-                                    ? MIN_RETRY_DELAY
+                                    ? Timing.MOVE_RETRY_INTERVAL
                                     : Math.min(2 * previous.retryDelayNanos(), MAX_RETRY_DELAY)));
         }
     }

@@ -7,6 +7,7 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Placements;
@@ -35,17 +36,18 @@ public final class MovePlanner {
     /** Leaves the rest of the coordinator's limit to requests that a client is waiting for. */
     private static final int MAX_MOVE_COUNT = 512;
 
-    /** Open requests count too, so background moves pause during a burst. */
-    private static final int MAX_BACKGROUND_MOVE_COUNT = 32;
-
-    private static final long RETRY_INTERVAL = Timing.fromMillis(500);
-
     /** The estimate itself takes about 4 s to accept that a link has become slower. */
     private static final long DEGRADED_LINK_DELAY = Timing.fromMillis(1000);
 
-    /** After the second failed move in a row, the third and each later one. The first is retried at once. */
-    private static final List<Long> FAILED_MOVE_DELAYS =
-            List.of(Timing.fromMillis(4000), Timing.fromMillis(16_000), Timing.fromMillis(64_000));
+    /** After the second failed move in a row. The first is retried at once. */
+    private static final long FAILED_MOVE_DELAY = Timing.fromMillis(4000);
+
+    /** Each further failure quadruples that delay, so a move is retried within 64 s of a repair. */
+    private static final int MAX_QUADRUPLING_COUNT = 2;
+
+
+
+    
 
     private record DueMove(TaskRecord task, MoveCause cause) {}
 
@@ -113,7 +115,7 @@ public final class MovePlanner {
                 moves.relocate(task, move.cause(), reason -> claims.recordRefusal(task, reason));
                 afterEach.run();
                 // Aligned, so that waiting tasks compete for new room in priority order.
-                dueNanos = (nowNanos / RETRY_INTERVAL + 1) * RETRY_INTERVAL;
+                dueNanos = (nowNanos / Timing.MOVE_RETRY_INTERVAL + 1) * Timing.MOVE_RETRY_INTERVAL;
             } else if (dueNanos <= nowNanos && move.cause() == MoveCause.MOVE_CAUSE_LATENCY) {
                 // A return or a drain that is being prepared could otherwise keep it over its limit for minutes.
                 preparations.advanceDeadline(task, nowNanos + Cutovers.getDefaultMaxPreparation(move.cause()));
@@ -153,11 +155,11 @@ public final class MovePlanner {
 
     /** Each failed move has restarted the task, so one that works where it is waits ever longer for the next. */
     private boolean isMovable(TaskRecord task, MoveCause cause) {
-        int delayIndex = Math.min(task.getFailedMoveCount() - 2, FAILED_MOVE_DELAYS.size() - 1);
+        int quadruplingCount = Math.min(task.getFailedMoveCount() - 2, MAX_QUADRUPLING_COUNT);
         return moves.isMovable(task)
-                && (delayIndex < 0
+                && (quadruplingCount < 0
                         || cause == MoveCause.MOVE_CAUSE_FAILURE
-                        || context.getAge(tasks.getMoveNanos(task)) >= FAILED_MOVE_DELAYS.get(delayIndex));
+                        || context.getAge(tasks.getMoveNanos(task)) >= (FAILED_MOVE_DELAY << (2 * quadruplingCount)));
     }
 
     /** Returns why a policy may not move this origin's task now, or null if it may. */
@@ -175,7 +177,8 @@ public final class MovePlanner {
                 && context.getAge(tasks.getMoveNanos(task)) < cooldownNanos) {
             return RefusalReason.REFUSAL_REASON_COOLDOWN;
         }
-        return moves.getMoveCount() < (Demand.isBackground(cause) ? MAX_BACKGROUND_MOVE_COUNT : MAX_MOVE_COUNT)
+        return moves.getMoveCount()
+                        < (Demand.isBackground(cause) ? WorkLimits.MAX_BACKGROUND_MOVE_COUNT : MAX_MOVE_COUNT)
                 ? null
                 : RefusalReason.REFUSAL_REASON_OVERLOADED;
     }

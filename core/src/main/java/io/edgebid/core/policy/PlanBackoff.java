@@ -12,6 +12,7 @@ import java.util.Map;
  * back, so each retry would move them again (journal/self-management.md).
  */
 final class PlanBackoff {
+    /** As long as the default cooldown, after which the moved tasks can be shed back. */
     private static final long INITIAL_DELAY = Timing.fromMillis(30_000);
 
     private record Failure(long epoch, int evictionCount, long timeNanos, long delayNanos) {}

@@ -17,8 +17,6 @@ import java.util.List;
 
 /** Returns this origin's remote tasks to it, at a limited rate, while it stays under its low watermark. */
 public final class ReturnPlanner {
-    /** At this interval, scanning the largest task table stays within the rate of a {@link ScanBudget}. */
-    private static final long INTERVAL = Timing.fromMillis(1000);
 
     private final LeaderContext context;
     private final CapacityPolicy capacity;
@@ -50,8 +48,8 @@ public final class ReturnPlanner {
         if (lowWatermark == null || context.getNowNanos() < dueNanos || shedding.isShedding()) {
             return;
         }
-        dueNanos = context.getNowNanos() + INTERVAL;
-        allowance = allowance % 1 + policy.resolveReturnsPerSecond();
+        dueNanos = context.getNowNanos() + Timing.PLANNING_INTERVAL;
+        allowance = allowance % 1 + policy.resolveReturnsPerSecond() * Timing.toSeconds(Timing.PLANNING_INTERVAL);
         if (allowance >= 1) {
             startReturns(capacity.getRoomUnder(lowWatermark), afterEach);
         }

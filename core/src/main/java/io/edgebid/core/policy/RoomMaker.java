@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Frees capacity at the origin for a task that no site could take, by moving tasks that can go further. */
 public final class RoomMaker {
+    /** Bounds the plans that one review computes. */
     private static final int MAX_WAITING_COUNT = 256;
+    /** Bounds the moves that one task causes. */
     private static final int MAX_EVICTION_COUNT = 8;
+    /** A task whose evictions were refused this often is unlikely to get room in time. */
     private static final int MAX_PLAN_COUNT = 4;
-
-    /** With less time left, the room would come too late for the task. */
-    private static final long MIN_TIME_LEFT = Timing.fromMillis(150);
 
     private static final class Waiter {
         final Move move;
@@ -167,7 +167,7 @@ public final class RoomMaker {
             }
         }
         if (waiter.startedPlans.size() == MAX_PLAN_COUNT
-                || timeLeftNanos < MIN_TIME_LEFT
+                || timeLeftNanos < Timing.REPLY_TIMEOUT
                 || !scanBudget.tryScanReservations(context)) {
             return null;
         }

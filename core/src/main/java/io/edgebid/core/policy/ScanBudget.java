@@ -6,9 +6,10 @@ import io.edgebid.core.model.TokenBucket;
 
 /** Limits the rate at which a policy examines rows, so that a large site scans less often instead of missing deadlines. */
 final class ScanBudget {
-    /** 100,000 rows a second. */
+    /** 100,000 rows a second, a small part of a leader's time. */
     private static final long NANOS_PER_ROW = 10_000;
 
+    /** Lets two scans of the largest table run in a row. */
     private static final long BURST_ALLOWANCE = Timing.fromMillis(500);
 
     private final TokenBucket bucket = new TokenBucket(BURST_ALLOWANCE);
