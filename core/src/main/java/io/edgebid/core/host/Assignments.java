@@ -8,7 +8,7 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Reservation;
 
 /** What a worker is told about a reservation. */
-record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, HealthMonitor health) {
+record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealthTracker health) {
     Assignment createStart(Reservation reservation) {
         Assignment.Builder assignment = describeTask(reservation)
                 .setExecutionId(reservation.getExecutionId())

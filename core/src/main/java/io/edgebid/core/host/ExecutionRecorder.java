@@ -25,7 +25,7 @@ final class ExecutionRecorder {
     private final PreparationTable preparations;
     private final CheckpointRequests checkpoints;
     private final RestartBackoff backoff;
-    private final HealthMonitor health;
+    private final TaskHealthTracker health;
     private final StatusReporter reporter;
 
     ExecutionRecorder(
@@ -35,7 +35,7 @@ final class ExecutionRecorder {
             PreparationTable preparations,
             CheckpointRequests checkpoints,
             RestartBackoff backoff,
-            HealthMonitor health,
+            TaskHealthTracker health,
             StatusReporter reporter) {
         this.context = context;
         this.executions = executions;

@@ -68,7 +68,7 @@ public final class ExecutionSupervisor {
         this.relocations = new RelocationHolds(context);
         RestartBackoff backoff = new RestartBackoff(context);
         this.executions = new ExecutionTable(context);
-        HealthMonitor health = new HealthMonitor(context, executions, quarantines);
+        TaskHealthTracker health = new TaskHealthTracker(context, executions, quarantines);
         this.assignments = new Assignments(context, siteLeases, health);
         this.preparations =
                 new PreparationTable(context, workers, executions, assignments, this::handlePreparationResult);
@@ -92,7 +92,7 @@ public final class ExecutionSupervisor {
             for (Reservation reservation : reservations.listHosted(origin)) {
                 scheduleRetry(reservation);
                 if (reservation.getFailureCount() > 0) {
-                    context.writeReservation(HealthMonitor.migrateFailures(reservation, context.getSiteId()));
+                    context.writeReservation(TaskHealthTracker.migrateFailures(reservation, context.getSiteId()));
                     context.endTransaction();
                 }
             }

@@ -34,7 +34,6 @@ public final class RttEstimator {
     /** Even a link without jitter is borderline this close to a limit. */
     private static final long MIN_BORDERLINE_MARGIN = Timing.fromMillis(0.2);
 
-
     private record Sample(long startNanos, long rttNanos) {}
 
     private final Deque<Long> window = new ArrayDeque<>();

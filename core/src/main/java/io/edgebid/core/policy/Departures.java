@@ -75,7 +75,7 @@ public final class Departures {
 
     /** Returns why the task is not merely loading, or null. Waiting would not help such a task, so it holds no other back. */
     @Nullable
-    RefusalReason findObstacle(Departure departure) {
+    RefusalReason findRefusalReason(Departure departure) {
         if (unplacedHoldIdsByOrigin
                 .getOrDefault(departure.getOrigin(), Set.of())
                 .contains(departure.getHoldId())) {

@@ -102,7 +102,7 @@ public final class Drainer {
                         && !remainingHoldIds.contains(departure.getHoldId()))
                 .toList();
         for (Departure departure : loading) {
-            RefusalReason reason = departures.findObstacle(departure);
+            RefusalReason reason = departures.findRefusalReason(departure);
             if (reason != null) {
                 blocked.add(BlockedTaskView.newBuilder()
                         .setOrigin(departure.getOrigin())
@@ -167,7 +167,7 @@ public final class Drainer {
     private Set<Long> listDownHoldIds(List<Reservation> remaining) {
         return Stream.concat(
                         context.getLedger().listDepartures().stream()
-                                .filter(departure -> departures.findObstacle(departure) == null)
+                                .filter(departure -> departures.findRefusalReason(departure) == null)
                                 .map(Departure::getHoldId),
                         remaining.stream()
                                 .filter(reservation -> evictions.isOpen(reservation)

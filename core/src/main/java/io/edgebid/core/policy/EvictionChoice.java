@@ -16,12 +16,12 @@ import java.util.Map;
 
 /** Chooses which tasks leave a site. An instance serves one decision, since it caches what the load reports say. */
 final class EvictionChoice {
-    private record Ranked(Reservation reservation, boolean lacksDestination, double relief) {}
+    private record Ranked(Reservation reservation, boolean lacksDestination, double freedResources) {}
 
     /** Tasks with a destination, then the lowest priority, the fewest tasks, and the most sites to choose from. */
     private static final Comparator<Ranked> ORDER = Comparator.comparing(Ranked::lacksDestination)
             .thenComparingInt(ranked -> ranked.reservation().getSpec().getPriority())
-            .thenComparingDouble(ranked -> -ranked.relief())
+            .thenComparingDouble(ranked -> -ranked.freedResources())
             .thenComparingDouble(ranked -> -ranked.reservation().getSpec().getLatencyLimitMs());
 
     private final PeerTable peers;
@@ -39,7 +39,7 @@ final class EvictionChoice {
                 .map(candidate -> new Ranked(
                         candidate,
                         !hasDestination(candidate.getSpec()),
-                        evictions.computeRelief(candidate).min(excess).sumShares(excess)))
+                        evictions.computeFreedResources(candidate).min(excess).sumShares(excess)))
                 .sorted(ORDER)
                 .map(Ranked::reservation)
                 .toList();
@@ -50,26 +50,26 @@ final class EvictionChoice {
         List<Reservation> chosen = new ArrayList<>();
         Resources remaining = excess;
         for (Reservation candidate : rank(candidates, excess)) {
-            Resources reduced = remaining.getExcessOver(evictions.computeRelief(candidate));
+            Resources reduced = remaining.getExcessOver(evictions.computeFreedResources(candidate));
             if (!reduced.equals(remaining)) {
                 chosen.add(candidate);
                 remaining = reduced;
             }
         }
         // A large task that was needed anyway can make smaller ones before it unnecessary.
-        Resources surplus = sumRelief(chosen).getExcessOver(excess);
+        Resources surplus = sumFreedResources(chosen).getExcessOver(excess);
         for (int index = chosen.size() - 1; index >= 0; index--) {
-            Resources relief = evictions.computeRelief(chosen.get(index));
-            if (relief.fitsIn(surplus)) {
+            Resources freedResources = evictions.computeFreedResources(chosen.get(index));
+            if (freedResources.fitsIn(surplus)) {
                 chosen.remove(index);
-                surplus = surplus.minus(relief);
+                surplus = surplus.minus(freedResources);
             }
         }
         return chosen;
     }
 
-    Resources sumRelief(List<Reservation> chosen) {
-        return chosen.stream().map(evictions::computeRelief).reduce(Resources.ZERO, Resources::plus);
+    Resources sumFreedResources(List<Reservation> chosen) {
+        return chosen.stream().map(evictions::computeFreedResources).reduce(Resources.ZERO, Resources::plus);
     }
 
     /** Returns whether a site within the limit reports room. For a foreign task, this site's round trips are a guess. */

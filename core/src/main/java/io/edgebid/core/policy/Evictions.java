@@ -145,7 +145,7 @@ public final class Evictions {
         // A checkpoint that is too large may stay so, and the drain then lists the refusal.
         return task != null
                 && (task.getPreparation().getSourceRunning()
-                        || planner.findObstacle(task, cause) == null
+                        || planner.findRefusalReason(task, cause) == null
                         || (cause == MoveCause.MOVE_CAUSE_DRAIN && Checkpoints.isTooLarge(task.getCheckpointError())));
     }
 
@@ -195,16 +195,16 @@ public final class Evictions {
         for (long holdId : holdIds) {
             Reservation reservation = reservations.findByHoldId(holdId);
             if (reservation != null) {
-                Resources relief = computeRelief(reservation);
-                total = total.plus(relief);
-                byMachine.merge(reservation.getMachine(), relief.withoutUplink(), Resources::plus);
+                Resources freedResources = computeFreedResources(reservation);
+                total = total.plus(freedResources);
+                byMachine.merge(reservation.getMachine(), freedResources.withoutUplink(), Resources::plus);
             }
         }
         return new ResourcesByMachine(total, byMachine);
     }
 
     /** Returns what the site gains when the task leaves. Forwarding its own task takes some of the uplink back. */
-    Resources computeRelief(Reservation reservation) {
+    Resources computeFreedResources(Reservation reservation) {
         TaskSpec spec = reservation.getSpec();
         return context.isLocal(reservation.getOrigin()) ? Resources.computeNetOfForwarding(spec) : Resources.of(spec);
     }

@@ -45,10 +45,6 @@ public final class MovePlanner {
     /** Each further failure quadruples that delay, so a move is retried within 64 s of a repair. */
     private static final int MAX_QUADRUPLING_COUNT = 2;
 
-
-
-    
-
     private record DueMove(TaskRecord task, MoveCause cause) {}
 
     private final LeaderContext context;
@@ -93,11 +89,11 @@ public final class MovePlanner {
         if (preparations.advanceDeadline(task, cutoverNanos)) {
             return;
         }
-        RefusalReason obstacle = findObstacle(task, eviction.getCause());
-        if (obstacle == null) {
+        RefusalReason refusalReason = findRefusalReason(task, eviction.getCause());
+        if (refusalReason == null) {
             moves.relocate(task, eviction.getCause(), cutoverNanos, refuse);
         } else {
-            refuse.accept(obstacle);
+            refuse.accept(refusalReason);
         }
     }
 
@@ -164,7 +160,7 @@ public final class MovePlanner {
 
     /** Returns why a policy may not move this origin's task now, or null if it may. */
     @Nullable
-    RefusalReason findObstacle(TaskRecord task, MoveCause cause) {
+    RefusalReason findRefusalReason(TaskRecord task, MoveCause cause) {
         if (Checkpoints.isTooLarge(task.getCheckpointError())) {
             return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
         }

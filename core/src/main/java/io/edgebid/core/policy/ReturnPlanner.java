@@ -78,7 +78,7 @@ public final class ReturnPlanner {
         return !task.getFailures().getWidespread()
                 && !FailureHistories.suspectsSite(task.getFailures(), context.getSiteId())
                 && Resources.computeNetOfForwarding(task.getSpec()).fitsIn(room)
-                && planner.findObstacle(task, MoveCause.MOVE_CAUSE_RETURN) == null;
+                && planner.findRefusalReason(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 
     private boolean isAdmissible(TaskRecord task) {

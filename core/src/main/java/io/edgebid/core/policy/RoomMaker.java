@@ -201,10 +201,10 @@ public final class RoomMaker {
             EvictionChoice choice) {
         List<Reservation> chosen =
                 choice.choose(candidates.stream().filter(option::isUsedBy).toList(), machineDeficit);
-        if (!machineDeficit.fitsIn(choice.sumRelief(chosen))) {
+        if (!machineDeficit.fitsIn(choice.sumFreedResources(chosen))) {
             return null;
         }
-        Resources remaining = siteDeficit.getExcessOver(choice.sumRelief(chosen));
+        Resources remaining = siteDeficit.getExcessOver(choice.sumFreedResources(chosen));
         if (!remaining.isZero()) {
             chosen.addAll(choice.choose(
                     candidates.stream()
@@ -212,7 +212,7 @@ public final class RoomMaker {
                             .toList(),
                     remaining));
         }
-        return chosen.size() <= MAX_EVICTION_COUNT && siteDeficit.fitsIn(choice.sumRelief(chosen))
+        return chosen.size() <= MAX_EVICTION_COUNT && siteDeficit.fitsIn(choice.sumFreedResources(chosen))
                 ? new Plan(option.machine(), chosen)
                 : null;
     }

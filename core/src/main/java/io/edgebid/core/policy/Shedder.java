@@ -97,7 +97,7 @@ public final class Shedder {
         List<Reservation> guests = candidates.stream()
                 .filter(candidate -> isGuest(candidate) && !kept.contains(candidate))
                 .toList();
-        chosen.addAll(choice.choose(guests, excess.getExcessOver(choice.sumRelief(chosen))));
+        chosen.addAll(choice.choose(guests, excess.getExcessOver(choice.sumFreedResources(chosen))));
         return chosen;
     }
 
@@ -115,15 +115,16 @@ public final class Shedder {
                         && !evictions.isLeaving(guest)
                         && !chosenGuests.contains(guest))
                 .forEach(guest -> stayingByPriority.merge(
-                        guest.getSpec().getPriority(), evictions.computeRelief(guest), Resources::plus));
-        Resources remaining = kept.stream().map(evictions::computeRelief).reduce(excess, Resources::getExcessOver);
+                        guest.getSpec().getPriority(), evictions.computeFreedResources(guest), Resources::plus));
+        Resources remaining =
+                kept.stream().map(evictions::computeFreedResources).reduce(excess, Resources::getExcessOver);
         for (Reservation own : chosen) {
             Resources needed = stayingByPriority.headMap(own.getSpec().getPriority()).values().stream()
                     .reduce(remaining, Resources::getExcessOver);
-            Resources relief = evictions.computeRelief(own);
-            if (!isGuest(own) && !needed.min(relief).isZero()) {
+            Resources freedResources = evictions.computeFreedResources(own);
+            if (!isGuest(own) && !needed.min(freedResources).isZero()) {
                 kept.add(own);
-                remaining = remaining.getExcessOver(relief);
+                remaining = remaining.getExcessOver(freedResources);
             }
         }
         return kept;

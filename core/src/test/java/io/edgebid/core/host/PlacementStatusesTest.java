@@ -53,7 +53,7 @@ class PlacementStatusesTest {
                 .build();
 
         assertThat(PlacementStatuses.describe(
-                                HealthMonitor.migrateFailures(released, "a").build(), null, "")
+                                TaskHealthTracker.migrateFailures(released, "a").build(), null, "")
                         .getFailures())
                 .extracting(
                         FailureHistory::getFencingToken,

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Applies what executions do to their tasks' failure histories and to the quarantines. */
-record HealthMonitor(LeaderContext context, ExecutionTable executions, Quarantines quarantines) {
+record TaskHealthTracker(LeaderContext context, ExecutionTable executions, Quarantines quarantines) {
     /** Returns the task's history after its execution has ended with {@code status}. */
     FailureHistory recordFailure(Reservation reservation, ExecutionStatus status) {
         ExecutionProgress progress = executions.findProgress(reservation);
