@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The dashboard and the HTML report](dashboard.md)
 - [Final measurements](final-measurements.md)
 - [Design review](design-review.md)
+- [Numeric constants](constants.md)
 - [Audit of limits, assumptions and defaults](audit.md)
 - [Alerts that last as long as their fault](alert-duration.md)
 - [Backup and restore](backup-and-restore.md)

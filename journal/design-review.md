@@ -114,3 +114,25 @@ The limit is 15 minutes on 2 cores. `.ci/run` in a fresh clone, pinned to 2 core
 
 `-XX:TieredStopAtLevel=1` for the test JVMs was tried once on the other modules and not adopted, since the result was
 inconclusive: it had used 150 s of processor time against 289 s, but its time limit ended it after 93 of 104 classes.
+
+## Before release 0.4.0
+
+A model that had not written the code followed one offload from `docs/architecture.md`, as far as the winner's `Host`.
+
+| What stopped it | Fix |
+|---|---|
+| The walk-through said that `MoveCoordinator` suspends the task. `Suspensions` does | Corrected |
+| The call chain ends at `RequestInbox`, and again at `AdmissionQueue`. Neither was mentioned | Both are steps, with the method that continues |
+| `context.send` does not show who receives a message | The page points to `SiteController.dispatch` |
+| Preparation appeared only as the result of a slow stop, and the `cache` package was missing | Added |
+| `hasFormat(3)` and `hasFormat(4)` stood beside three named constants for the same two formats | `Formats` |
+
+**Renamed:** `Testimony` to `WitnessState`, `findObstacle` to `findRefusalReason`, `relief` to `freedResources`, and `core`'s
+`HealthMonitor` to `TaskHealthTracker`, since the executor has one too. [Constants](constants.md) have their own entry.
+
+**Found and not changed,** since the files were being edited for other work:
+
+- `RoomMaker`, `Departure` and the dashboard's `assessSite` keep their names, and four types are called `Peer`.
+- `Node` (513 lines) routes frames, and also holds the shutdown sequence and the leader's last notice. Each could be a class.
+- `RequestHandler.cancel` polls every 5 ms, although `Origin` knows when the placement ends.
+- `Http2Session`, `WarmUpServer` and `Http2WarmUp` share ten identical lines. `SitePolicy` and the scenario's `City` each repeat the list of policy fields.
