@@ -34,7 +34,7 @@ final class RequestValidation {
 
     /** {@code task} is the stored one with the submission's id, if there is one. */
     static @Nullable String findPutError(LeaderContext context, SubmitTask submission, @Nullable TaskRecord task) {
-        if (task != null && !context.getLedger().hasFormat(4)) {
+        if (task != null && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
             return "a task cannot be changed, nor its id reused, until every voter of site " + context.getSiteId()
                     + " has release 0.4.0";
         }

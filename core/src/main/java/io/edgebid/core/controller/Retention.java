@@ -4,13 +4,15 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.OutcomeRemoval;
 import io.edgebid.core.proto.RequestClass;
 
 /** Removes stored answers and ended tasks once they are older than {@link Timing#RETENTION}, or displaced. */
 final class Retention {
+
+    /** Each takes a record, and after an outage all of them can be due at once. */
+    private static final int MAX_TASK_REMOVAL_COUNT = 2000;
 
     private Retention() {}
 
@@ -26,7 +28,7 @@ final class Retention {
             }
         }
         TaskTable tasks = context.getLedger().getTasks();
-        int taskCount = Math.min(tasks.countRemovable(cutoffNanos), WorkLimits.MAX_TASKS_PER_TICK);
+        int taskCount = Math.min(tasks.countRemovable(cutoffNanos), MAX_TASK_REMOVAL_COUNT);
         for (int index = 0; index < taskCount; index++) {
             String taskId = tasks.getOldestReleasedId();
             context.write(

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 /** Forwards each request to the leader, again after a loss or a failover, and answers it before it is 2 s old. */
 public final class Gateway {
 
+    /** Bounds how late an overdue request is answered. */
+    public static final long TICK_INTERVAL = Timing.fromMillis(25);
+
     private static final class Call {
         final long id;
         final ClientRequest request;
@@ -108,7 +111,7 @@ public final class Gateway {
         return leaderContactNanos;
     }
 
-    /** Must be called every {@link Timing#POLL_INTERVAL} while {@link #hasOpenCalls} is true. */
+    /** Must be called every {@link #TICK_INTERVAL} while {@link #hasOpenCalls} is true. */
     public void tick(long nowNanos) {
         long maxAgeNanos =
                 nowNanos - leaderContactNanos >= Timing.START_DEADLINE ? Timing.START_DEADLINE : Timing.ANSWER_DEADLINE;

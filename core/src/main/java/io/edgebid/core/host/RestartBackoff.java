@@ -14,6 +14,9 @@ public final class RestartBackoff {
     /** A task restarts within 32 s of a repair. */
     private static final int MAX_DOUBLING_COUNT = 7;
 
+    /** Up to a quarter is added to a delay, so that tasks that failed together do not restart together. */
+    private static final int JITTER_DIVISOR = 4;
+
     private final LeaderContext context;
     private final Map<Long, Long> endNanosByHoldId = new HashMap<>();
 
@@ -29,7 +32,7 @@ public final class RestartBackoff {
     /** Adds up to a quarter at random, so that tasks that failed together do not restart together. */
     void startBackoff(ReservationOrBuilder failed) {
         long delayNanos = computeDelay(failed.getFailures().getFailureCount());
-        delayRestart(failed, delayNanos + context.getRandom().nextLong(delayNanos / 4));
+        delayRestart(failed, delayNanos + context.getRandom().nextLong(delayNanos / JITTER_DIVISOR));
     }
 
     void delayRestart(ReservationOrBuilder reservation, long delayNanos) {

@@ -58,9 +58,6 @@ public final class Timing {
     /** A node's periodic work runs at multiples of this on its clock, so that it all shares one wake-up. */
     public static final long TICK_INTERVAL = fromMillis(100);
 
-    /** Between the reviews of a request that waits. It divides the differences between the stage deadlines. */
-    public static final long POLL_INTERVAL = fromMillis(25);
-
     /** After a refusal of a move or an eviction that no client waits for. Several tries fit in the life of a claim. */
     public static final long MOVE_RETRY_INTERVAL = fromMillis(500);
 

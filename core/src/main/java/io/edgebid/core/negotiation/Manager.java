@@ -41,6 +41,12 @@ public final class Manager {
     /** A shorter load is hidden by the task's preparation, and is not worth another round. */
     private static final long SLOW_LOAD = Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_OFFLOAD);
 
+    /** A negotiation that starts within this time of the previous one is part of a burst. */
+    private static final long BURST_GAP = Timing.fromMillis(500);
+
+    /** A negotiation that has no site to ask looks again after a short round trip. */
+    private static final long POLL_INTERVAL = Timing.fromMillis(20);
+
     private static final Comparator<Negotiation> URGENCY_ORDER = Comparator.comparing(
                     (Negotiation negotiation) -> negotiation.demand.isBackground())
             .thenComparing(negotiation -> negotiation.demand.spec(), Demand.URGENCY_ORDER);
@@ -82,7 +88,7 @@ public final class Manager {
 
     /** Starts a negotiation. {@code onResult} runs once, in a later {@link #advanceNegotiations}. */
     public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
-        burst = context.getAge(lastStartNanos) < Timing.BURST_DURATION;
+        burst = context.getAge(lastStartNanos) < BURST_GAP;
         lastStartNanos = context.getNowNanos();
         if (burst) {
             prober.recordBurst();
@@ -276,7 +282,7 @@ public final class Manager {
                 startRound(negotiation);
             } else if (selection.worthWaiting()) {
                 resendOverdueRequests(negotiation);
-                scheduleReview(negotiation, context.getNowNanos() + Timing.POLL_INTERVAL);
+                scheduleReview(negotiation, context.getNowNanos() + POLL_INTERVAL);
             } else {
                 finish(
                         negotiation,

@@ -25,6 +25,9 @@ import java.util.Set;
 /** Sends each host the prepare, confirm, suspend or release that a task's record calls for, until the host has replied. */
 final class HostInstructor {
 
+    /** Beyond a reply's timeout, since the host first exchanges messages with its worker. */
+    private static final long RESEND_SLACK = Timing.fromMillis(150);
+
     private final LeaderContext context;
     private final PeerTable peers;
     private final SiteLeaseGrantor leases;
@@ -86,7 +89,7 @@ final class HostInstructor {
     }
 
     long getResendDelay(String site) {
-        return Timing.REPLY_TIMEOUT + (context.isLocal(site) ? 0 : peers.getReplyTimeout(peers.getPeer(site)));
+        return RESEND_SLACK + (context.isLocal(site) ? 0 : peers.getReplyTimeout(peers.getPeer(site)));
     }
 
     long getRttNanos(String site) {

@@ -13,6 +13,9 @@ import io.edgebid.core.proto.TaskRecord;
 /** Answers a submission, offload or recall in time, whatever {@link MoveState} its move has reached. */
 public final class RequestTimer {
 
+    /** Divides the differences between the stage deadlines. */
+    private static final long REVIEW_INTERVAL = Timing.fromMillis(50);
+
     /**
      * @param faultyStartNanos when to answer if there is evidence of a fault, while a failover still fits
      * @param startNanos when to answer in any case
@@ -56,8 +59,8 @@ public final class RequestTimer {
             if (requests.isOpen(deadline.request())) {
                 reviewRequest(deadline);
                 if (context.getNowNanos() < deadline.startNanos()) {
-                    long skippedCount = context.getAge(dueNanos) / Timing.POLL_INTERVAL;
-                    scheduleReview(deadline, dueNanos + (skippedCount + 1) * Timing.POLL_INTERVAL);
+                    long skippedCount = context.getAge(dueNanos) / REVIEW_INTERVAL;
+                    scheduleReview(deadline, dueNanos + (skippedCount + 1) * REVIEW_INTERVAL);
                 }
             }
         });

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Follows the tasks that a drain has stopped until they work again, which only their origins know. */
 public final class Departures {
 
+    /** Short against a model's load, which is what a drain waits for. */
+    private static final long POLL_INTERVAL = Timing.fromMillis(250);
+
     private final LeaderContext context;
     private final Ledger ledger;
     /** When this leader first saw each departure. */
@@ -52,7 +55,7 @@ public final class Departures {
 
     /** Asks each origin about its tasks, and forgets those whose drain has ended. */
     void tick() {
-        if (context.getAge(pollNanos) < Timing.REPLY_TIMEOUT) {
+        if (context.getAge(pollNanos) < POLL_INTERVAL) {
             return;
         }
         pollNanos = context.getNowNanos();

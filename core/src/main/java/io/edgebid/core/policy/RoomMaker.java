@@ -30,6 +30,9 @@ public final class RoomMaker {
     /** A task whose evictions were refused this often is unlikely to get room in time. */
     private static final int MAX_PLAN_COUNT = 4;
 
+    /** With less time left, the room would come too late for the task. */
+    private static final long MIN_TIME_LEFT = Timing.fromMillis(150);
+
     private static final class Waiter {
         final Move move;
         final TaskSpec spec;
@@ -167,7 +170,7 @@ public final class RoomMaker {
             }
         }
         if (waiter.startedPlans.size() == MAX_PLAN_COUNT
-                || timeLeftNanos < Timing.REPLY_TIMEOUT
+                || timeLeftNanos < MIN_TIME_LEFT
                 || !scanBudget.tryScanReservations(context)) {
             return null;
         }

@@ -437,7 +437,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void scheduleGatewayTick() {
         if (!gatewayTickScheduled && gateway.hasOpenCalls()) {
             gatewayTickScheduled = true;
-            loop.schedule(Timing.POLL_INTERVAL, () -> {
+            loop.schedule(Gateway.TICK_INTERVAL, () -> {
                 gatewayTickScheduled = false;
                 gateway.tick(loop.nanoTime());
                 scheduleGatewayTick();
