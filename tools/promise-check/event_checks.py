@@ -74,7 +74,7 @@ def check_answers(checker, task):
                             "events.start_missing", decision, events)
     placed_counts = collections.Counter(
         REQUEST_CAUSES[decision["op"]] for decision in decisions if decision["answer"]["outcome"] == "placed")
-    changes = [event for event in events if event["type"] in ("placed", "started", "resumed", "pending")]
+    changes = [event for event in events if event["type"] in ("placed", "preparation_aborted", "started", "resumed", "pending")]
     started_counts = collections.Counter(
         get_cause(event) for event, following in itertools.pairwise(changes)
         if (event["type"], following["type"]) == ("placed", "started") and event["site"] == following["site"])

@@ -16,10 +16,11 @@ from cluster import EDGEBID, start_cluster, wait_until
 
 TASK = {"id": "task", "kind": "camera", "model": "detector-s", "accelerator_slots": 1, "memory_mib": 1024,
         "uplink_mbps": 1, "latency_limit_ms": 500, "duration_s": 3600}
+REQUIRED_FIELDS = [name for name in TASK if name != "duration_s"]
 INVALID_FIELDS = [
     *({resource: value} for resource in (*RESOURCES, "forwarding_mbps") for value in (-1, 2**31, 2**64, 1.5, "1", True)),
     *({name: value} for name in ("latency_limit_ms", "duration_s") for value in (-1, 0, 1e300, "NaN")),
-    *({name: None} for name in TASK), {"id": ""}, {"id": 7}, {"id": "x" * 300}, {"kind": "video"}, {"priority": 10},
+    *({name: None} for name in REQUIRED_FIELDS), {"id": ""}, {"id": 7}, {"id": "x" * 300}, {"kind": "video"}, {"priority": 10},
     {"priority": -1}, {"machine": -1}, {"machine": 999}, {"on_origin_unreachable": "stop"}, {"colour": "red"}]
 
 
@@ -90,6 +91,7 @@ class ClusterChecker:
             self.require(answer.get("outcome") == outcome, "api.id_reuse_after_refusal", answer)
         path = "/v1/tasks/a%2Bb%20%C3%A9"
         self.require(wait_until(lambda: self.expect_status(200, "GET", path).get("ready"), 10), "api.ready", path)
+        self.require(wait_until(lambda: self.expect_status(200, "GET", "/v1/tasks/task").get("ready"), 10), "api.ready", TASK)
         moved = self.expect_status(200, "POST", path + "/offload")
         self.require(moved.get("site") in ("site-1", "site-2"), "api.offload", moved)
         for method in ("DELETE", "DELETE", "GET"):
@@ -111,7 +113,7 @@ class ClusterChecker:
         for fields in INVALID_FIELDS:
             answer = self.expect_status(400, "POST", "/v1/tasks", TASK | {"id": "invalid"} | fields)
             self.require(next(iter(fields)) in answer.get("detail", ""), "input.message", fields, answer)
-        for name in TASK:
+        for name in REQUIRED_FIELDS:
             self.expect_status(400, "POST", "/v1/tasks", {key: TASK[key] for key in TASK if key != name})
         for body in (b"", b"{", b"null", b"[]", b"\xff\xfe", b"[" * 5000, json.dumps(TASK).encode() + b"{}"):
             self.expect_status(400, "POST", "/v1/tasks", body)

@@ -1,12 +1,15 @@
 """Checks what outlasts its request: a move that was answered with `started: false`, and the stop of a cancelled task."""
 
-from event_checks import ENDED_TYPES, parse_time_us
+from event_checks import ENDED_TYPES, REQUEST_CAUSES, get_cause, parse_time_us
+from policy_checks import EVENT_DELAY_US
 from records import ANSWER_DEADLINE_US, SECOND_US, compute_percentiles
 
 # From a committed cancel to the end of a task that stops at once.
 CANCEL_DELAY_US = SECOND_US // 2
 # A worker that misses the stop loses its lease after 3 s, and an origin repeats it within 3 s of reaching the host again.
 FAULTY_CANCEL_DELAY_US = 3 * SECOND_US
+# The default max_preparation_s of an offload. No model of a session loads for longer, so it bounds a recall too.
+MAX_PREPARATION_US = 9 * SECOND_US
 
 
 def check_delayed_answer(checker, decision):
@@ -20,24 +23,28 @@ def check_delayed_answer(checker, decision):
     checker.require(any(line["event"] == "commit" or line["event"] == "hold" and not is_preparing for line in reservations),
                     "P3.placed_without_reservation", decision, reservations)
     sites = {decision["site"], answer["site"], *([find_source(checker, decision)] if is_preparing else [])}
-    is_slow = is_preparing and (checker.get_stop_duration_us(task_id) or checker.has_large_state(task_id))
+    keeps_running = is_preparing and checker.can_prepare(task_id) and any(
+        run.ready_us <= decision["answered_us"] and decision["sent_us"] - EVENT_DELAY_US <= run.end_us for run in checker.executions[task_id])
+    is_slow = is_preparing and (keeps_running or checker.get_stop_duration_us(task_id) or checker.has_large_state(task_id))
     checker.require(is_slow or record.describe_faults(decision["sent_us"], decision["answered_us"], sites),
                     "P3.not_started_without_fault", decision, checker.tasks[task_id])
-    due_us = decision["answered_us"] + checker.get_stop_duration_us(task_id) + ANSWER_DEADLINE_US
+    due_us = decision["answered_us"] + keeps_running * MAX_PREPARATION_US + checker.get_stop_duration_us(task_id) + ANSWER_DEADLINE_US
     has_ended = any(event["type"] in ("cancelling", *ENDED_TYPES) and parse_time_us(event) <= due_us for event in checker.events[task_id])
     # A winner of release 0.2.0 is dropped if the state turns out to be large at the stop.
     may_be_dropped = checker.has_large_state(task_id) and not record.is_upgraded(answer["site"], decision["sent_us"])
-    if not has_ended and not may_be_dropped and not record.describe_faults(decision["sent_us"], due_us, sites):
+    may_be_replaced = keeps_running and any(
+        other is not decision and other["op"] != "submit" and other["answer"]["outcome"] == "placed"
+        and decision["sent_us"] <= other["answered_us"] and other["sent_us"] <= due_us for other in checker.decisions[task_id])
+    if not (has_ended or may_be_dropped or may_be_replaced) and not record.describe_faults(decision["sent_us"], due_us, sites):
         checker.require(any(run.site == answer["site"] and decision["sent_us"] <= run.start_us <= due_us
                             for run in checker.executions[task_id]), "P3.prepared_move_late", decision, checker.executions[task_id])
 
 
 def find_source(checker, decision):
     """Returns the site at which the origin had placed the task before the request, or None."""
-    sites = [event["site"] for event in checker.events[decision["task"]]
-             if event["type"] in ("placed", "resumed") and parse_time_us(event) <= decision["answered_us"]
-             and event["site"] != decision["answer"]["site"]]
-    return sites[-1] if sites else None
+    expected = "placed", REQUEST_CAUSES[decision["op"]], decision["answer"]["site"]
+    return next((event["move"].get("from_site") for event in checker.events[decision["task"]]
+                 if (event["type"], get_cause(event), event.get("site")) == expected and decision["sent_us"] - 1000 <= parse_time_us(event)), None)
 
 
 def check_move_completion(checker, task, view, usage):
@@ -85,6 +92,8 @@ def compute_stop_deadline_us(record, call, host):
             is_relevant = fault["site"] in (origin, host) and (fault["nodes"] or fault["action"] == "reload")
             is_lasting = fault["intermittent"] or len(fault["nodes"]) > 1
         if is_relevant:
-            due_us = max(due_us, fault["undone_us" if is_lasting else "start_us"] + FAULTY_CANCEL_DELAY_US,
+            # Applying a link fault takes 0.2 s for each paused node that is tried first.
+            applied_us = fault.get("in_force_us", [fault["start_us"]])[0]
+            due_us = max(due_us, (fault["undone_us"] if is_lasting else applied_us) + FAULTY_CANCEL_DELAY_US,
                          fault["end_us"] if is_lasting else 0)
     return due_us

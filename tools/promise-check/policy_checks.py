@@ -91,9 +91,15 @@ def check_automatic_moves(checker, task_id, task):
     record = checker.record
     moves = [event for event in checker.events[task_id] if event["type"] == "placed" and get_cause(event) != "submission"]
     cooldown_us = record.city.sites[task["site"]].get("move_cooldown_s", 30) * SECOND_US
-    for earlier, later in itertools.pairwise(moves):
-        if get_cause(later) in COOLDOWN_CAUSES:
-            checker.require(parse_time_us(later) - parse_time_us(earlier) >= 0.99 * cooldown_us, "policy.cooldown", earlier, later)
+    earlier_moves = []
+    for event in checker.events[task_id]:
+        if event["type"] == "preparation_aborted":
+            del earlier_moves[-1:]
+        elif event in moves:
+            if earlier_moves and get_cause(event) in COOLDOWN_CAUSES:
+                checker.require(parse_time_us(event) - parse_time_us(earlier_moves[-1]) >= 0.99 * cooldown_us,
+                                "policy.cooldown", earlier_moves[-1], event)
+            earlier_moves.append(event)
     for event in moves:
         checker.require(not 0 <= record.summary["end_us"] - parse_time_us(event) <= QUIET_PERIOD_US
                         or is_due_restart(checker, task_id, event), "policy.not_settled", event)

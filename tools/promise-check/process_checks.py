@@ -88,7 +88,14 @@ def check_state_loss(checker, run, earlier, later):
     else:
         lost_us = earlier["end_us"] - max(later["checkpoint_us"], earlier["start_us"])
         figures["max_crash_loss_ms"] = max(lost_us // 1000, figures.get("max_crash_loss_ms", 0))
-        checker.require(lost_us <= MAX_CRASH_LOSS_US, "process.crash_loss", f"lost_us={lost_us}", earlier, later, run, faults)
+        # A recovery at another site has only the origin's copy.
+        start_us = earlier["end_us"] - lost_us
+        outage_us = sum(min(fault["end_us"], earlier["end_us"]) - max(fault["start_us"], start_us)
+                        for fault in record.find_faults(start_us, earlier["end_us"])
+                        if record.separates_sites(fault, later["origin"], run.site)
+                        or fault["site"] == later["origin"] != run.site and len(fault["nodes"]) > 1)
+        checker.require(lost_us <= MAX_CRASH_LOSS_US, "process.crash_loss", f"lost_us={lost_us}", earlier, later, run, faults,
+                        excuse=was_recovered and lost_us - outage_us <= MAX_CRASH_LOSS_US and "the lost host could not reach the origin")
 
 
 def may_lose_report(record, fault, run, origin):

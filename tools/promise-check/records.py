@@ -53,6 +53,7 @@ class Execution:
     end_us: int
     stop_us: int | None = None
     stop_reason: str | None = None
+    ready_us: float = math.inf
 
 
 def build_executions(execution_files):
@@ -69,6 +70,8 @@ def build_executions(execution_files):
             elif line["event"] == "step":
                 for execution in started.values():
                     execution.end_us = max(execution.end_us, time_us)
+            elif line["event"] == "ready" and (execution := started.get(line["task"])):
+                execution.ready_us = min(execution.ready_us, time_us)
             elif line["event"] == "stop" and (execution := started.pop(line["task"], None)):
                 execution.stop_us, execution.stop_reason = time_us, line["reason"]
                 if line["reason"] != "lease_expired" and time_us - execution.end_us <= STEP_PERIOD_US:

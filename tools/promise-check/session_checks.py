@@ -53,6 +53,15 @@ def qualify_names(value, origin=None):
             qualify_names(child, origin)
 
 
+def delete_field(value, name):
+    """Deletes the field from every object in value."""
+    if isinstance(value, dict):
+        value.pop(name, None)
+    for child in value.values() if isinstance(value, dict) else value:
+        if isinstance(child, (dict, list)):
+            delete_field(child, name)
+
+
 def list_definite_statuses(call):
     if call["op"] in INEFFECTIVE_STATUSES:
         return [INEFFECTIVE_STATUSES[call["op"]]]
@@ -73,11 +82,20 @@ class SessionRecord:
                          for site, files in self.replica_files.items()}
         for row in self.calls + self.streams:
             qualify_names(row, row["site"])
+        if any(fault["upgrade"] for fault in self.faults):
+            self._delete_added_fields()
         qualify_names([self.reports, self.execution_files, self.replicas])
         self.logs = {path: path.read_text(errors="replace") for path in directory.glob("cluster/nodes/*/*.log")}
         self.token = (directory / "cluster/api-token").read_text().strip()
         self.ledgers = {site: [min(copies[index], key=lambda line: line["time_us"]) for index in sorted(copies)]
                         for site, copies in self.replicas.items()}
+
+    def _delete_added_fields(self):
+        """Deletes what a node of an older release omits from the same stored answer or event."""
+        delete_field(self.calls + self.streams, "shortages")
+        histories = [(call["site"], call["answer"]["events"]) for call in self.calls if (call["op"], call["status"]) == ("history", 200)]
+        for site, events in histories + [(stream["site"], stream["lines"]) for stream in self.streams]:
+            delete_field([event for event in events if event["type"] == "placed" and not self.is_upgraded(site, parse_time_us(event))], "delay")
 
     def get_events(self, site):
         steady = next(stream for stream in self.streams if (stream["site"], stream["name"]) == (site, "steady"))
@@ -182,6 +200,10 @@ class SessionChecker:
         """Returns the task's behavior in task.py, or "" for a simulated task."""
         return self.tasks[task_id].get("parameters", "").rpartition(" ")[2]
 
+    def can_prepare(self, task_id):
+        """Returns whether a winner can prepare the task while it runs elsewhere, which a one-task command does not allow."""
+        return not self.record.has_processes
+
     def always_fails(self, task_id):
         return self.get_behavior(task_id) == "crash"
 
@@ -192,10 +214,12 @@ class SessionChecker:
         """Returns for how long the task works after SIGTERM."""
         return min(get_stop_duration_s(self.get_behavior(task_id)) * SECOND_US, self.record.summary["stop_timeout_ms"] * 1000)
 
-    def may_be_preparation(self, event):
-        """Returns whether a `placed` event can precede the stop at its source, as only a slow task or a fault there allows."""
+    def may_lack_cutover_events(self, event):
+        """Returns whether a `placed` event can precede the stop at its source, and its origin may have an older release."""
         source, time_us = event["move"].get("from_site"), parse_time_us(event)
-        return source and (self.get_stop_duration_us(event["task"]) or self.has_large_state(event["task"])
+        if self.record.is_upgraded(self.tasks[event["task"]]["site"], time_us):
+            return False
+        return source and (self.can_prepare(event["task"]) or self.get_stop_duration_us(event["task"]) or self.has_large_state(event["task"])
                            or self.record.describe_faults(time_us, time_us, (source, self.tasks[event["task"]]["site"])))
 
     def _was_in_flight(self, site, line):
@@ -433,6 +457,8 @@ class SessionChecker:
                     if self.record.has_processes:
                         run_time_s = sum(report["end_us"] - report["start_us"] for report in self.record.reports
                                          if report["task"] == task_id) / SECOND_US
+                    else:
+                        run_time_s = sum(max(0, run.end_us - run.ready_us) for run in runs) / SECOND_US
                     self.require(run_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
         self._check_final_capacity(call["site"], call["node"])
 

@@ -14,9 +14,9 @@ UNREACHABLE_DELAY_US = 3 * SECOND_US
 READY_DELAY_US = 2_500_000
 # `not_ready` does not say whether the execution is gone.
 STATES_BY_TYPE = {"started": {"running"}, "ready": {"running"}, "not_ready": {"running", "pending"},
-                  **dict.fromkeys(("placed", "resumed", "pending", "failed"), {"pending"}),
+                  **dict.fromkeys(("placed", "handed_over", "resumed", "pending", "failed"), {"pending"}),
                   **{state: {state} for state in ("cancelling", *ENDED_TYPES)}}
-# No event marks the cut-over of a prepared move, which also ends the unreachability of its source.
+# Before release 0.4.0, no event marks the cutover of a prepared move (is_prepared), which also ends the unreachability of its source.
 Status = collections.namedtuple("Status", "states is_ready unreachable_site is_prepared", defaults=[False])
 NO_STATUS = Status(set(), False, None)
 
@@ -30,10 +30,12 @@ def apply_event(checker, status, event):
         return NO_STATUS  # It can follow `placed`, if the winner's hold has expired.
     if kind not in STATES_BY_TYPE:
         return status
-    if kind == "placed" and checker.may_be_preparation(event):
-        return Status({"running", "pending"}, False, status.unreachable_site, is_prepared=True)
+    if kind == "placed" and checker.may_lack_cutover_events(event):
+        return Status({"running", "pending"}, status.is_ready, status.unreachable_site, is_prepared=True)
+    if kind == "placed" and event.get("delay"):
+        return status
     keeps_host = (event["site"] == status.unreachable_site if kind in ("resumed", "started")
-                  else kind not in ("placed", "pending", *ENDED_TYPES))
+                  else kind not in ("placed", "handed_over", "pending", *ENDED_TYPES))
     return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None,
                   status.is_prepared and kind == "not_ready")
 
@@ -74,7 +76,7 @@ def check_statuses(checker):
 
 def check_view(checker, call, view, timeline):
     is_unreachable = bool(view["host_unreachable_since"])
-    checker.require(any(view["state"] in status.states and view["ready"] == status.is_ready
+    checker.require(any(view["state"] in status.states and (view["ready"] == status.is_ready or status.is_prepared and not view["ready"])
                         and (is_unreachable == bool(status.unreachable_site) or view["state"] == "cancelling"
                              or status.is_prepared and not is_unreachable)
                         for status in timeline.list_values(call)),
