@@ -39,7 +39,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
             names = "--shape",
             paramLabel = "NAME",
             description = "stadium (default), small, herding, surge, non_metric,"
-                    + " overload, fragmented, sustained, single_origin,"
+                    + " equidistant, overload, fragmented, sustained, single_origin,"
                     + " repeated_bursts, match_night, tight_limits, many_models, wide or dense.")
     Shape shape = Shape.STADIUM;
 
@@ -58,7 +58,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Nullable
     Integer maxMachineCount;
 
-    @Option(names = "--topology", paramLabel = "NAME", description = "mesh, ring, star, clustered or non_metric.")
+    @Option(names = "--topology", paramLabel = "NAME", description = "mesh, ring, star, clustered, non_metric or uniform.")
     GeneratorSettings.@Nullable Topology topology;
 
     @Option(names = "--area-scale", paramLabel = "X", description = "Area as a multiple of the default.")
@@ -146,7 +146,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Nullable
     Double cancelFraction;
 
-    @Option(names = "--faults", paramLabel = "NAME", description = "none, machine or site.")
+    @Option(names = "--faults", paramLabel = "NAME", description = "none, machine, site or region.")
     GeneratorSettings.@Nullable Faults faults;
 
     @Mixin

@@ -104,6 +104,7 @@ final class CityGenerator {
             case RING ->
                 addLink(site, (site + 1) % points.size(), 3 * widthMs / points.size() * random.nextDouble(0.5, 1.5));
             case STAR -> addDirectLink(site, points.size() / 2);
+            case UNIFORM -> IntStream.range(0, site).forEach(other -> addLink(site, other, widthMs));
             case NON_METRIC ->
                 IntStream.range(0, site)
                         .forEach(other -> addLink(

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class FaultGenerator {
     private static final int OUTAGE_MS = 7_000;
     private static final int FAULT_GAP_MS = 100;
+    private static final int REGION_LEADER_COUNT = 15;
 
     private final GeneratorSettings settings;
     private final Random random;
@@ -40,7 +41,9 @@ final class FaultGenerator {
 
     static List<WorkloadEvent> generateFaults(GeneratorSettings settings, Random random) {
         FaultGenerator generator = new FaultGenerator(settings, random);
-        if (settings.faults != Faults.NONE) {
+        if (settings.faults == Faults.REGION) {
+            generator.addRegionFaults();
+        } else if (settings.faults != Faults.NONE) {
             generator.addMachineFaults();
         }
         if (settings.faults == Faults.SITE) {
@@ -61,15 +64,40 @@ final class FaultGenerator {
 
     private void addSiteFaults() {
         addPause(drawSite(/* prefersOrigin= */ true), ALL);
+        addHostFaults();
+        int nearestHost = Math.min(settings.originCount, settings.siteCount - 1);
+        events.add(
+                new SetLink(atMs, CityGenerator.formatSiteId(0), CityGenerator.formatSiteId(nearestHost), 100, null));
+    }
+
+    private void addRegionFaults() {
+        for (int index = 0; index < REGION_LEADER_COUNT; index++) {
+            String site = drawSite(/* prefersOrigin= */ index % 5 != 0);
+            if (index % 2 == 0) {
+                addCrash(site, LEADER, DiskState.INTACT);
+            } else {
+                addPause(site, LEADER);
+            }
+        }
+        addHostFaults();
+        List<String> origin = List.of(drawSite(/* prefersOrigin= */ true));
+        List<String> hosts = healthySites.stream()
+                .filter(index -> index >= settings.originCount)
+                .map(CityGenerator::formatSiteId)
+                .toList();
+        if (!hosts.isEmpty()) {
+            events.add(new Partition(atMs, origin, hosts, /* oneWay= */ false));
+            events.add(new Heal(atMs + OUTAGE_MS));
+        }
+    }
+
+    private void addHostFaults() {
         addCrash(drawSite(/* prefersOrigin= */ false), ALL, DiskState.INTACT);
         for (boolean oneWay : List.of(false, true)) {
             String site = drawSite(/* prefersOrigin= */ false);
             events.add(new Partition(atMs, List.of(site), null, oneWay));
             events.add(new Heal(atMs + OUTAGE_MS));
         }
-        int nearestHost = Math.min(settings.originCount, settings.siteCount - 1);
-        events.add(
-                new SetLink(atMs, CityGenerator.formatSiteId(0), CityGenerator.formatSiteId(nearestHost), 100, null));
     }
 
     private void addCrash(String site, MachineSelector machine, DiskState disk) {
@@ -86,7 +114,11 @@ final class FaultGenerator {
     private String drawSite(boolean prefersOrigin) {
         atMs += healthySites.isEmpty() && !events.isEmpty() ? 2 * OUTAGE_MS : FAULT_GAP_MS;
         if (healthySites.isEmpty()) {
-            IntStream.range(0, settings.siteCount).forEach(healthySites::add);
+            // Sites are ordered by their distance from the first origin.
+            int siteCount = settings.faults == Faults.REGION
+                    ? Math.min(settings.siteCount, 2 * settings.originCount)
+                    : settings.siteCount;
+            IntStream.range(0, siteCount).forEach(healthySites::add);
             Collections.shuffle(healthySites, random);
         }
         Integer site = healthySites.stream()

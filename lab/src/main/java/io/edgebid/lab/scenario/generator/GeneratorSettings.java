@@ -28,6 +28,9 @@ public final class GeneratorSettings {
 
     /** Leaves out the chats, whose models load for up to 83 s. */
     public boolean camerasOnly;
+    /** Lower latency limits are raised to this one. */
+    public int minLatencyLimitMs;
+
     /** Adds one empty site of the largest size beside the origins, which attracts every manager. */
     public boolean emptySite;
 
@@ -82,7 +85,9 @@ public final class GeneratorSettings {
         /** Dense districts that are far apart. */
         CLUSTERED,
         /** Every pair has its own link, and a detour is often shorter. */
-        NON_METRIC
+        NON_METRIC,
+        /** Every pair has its own link, whose round trip is the city's width. */
+        UNIFORM
     }
 
     /** The resource that runs out first. */
@@ -115,11 +120,14 @@ public final class GeneratorSettings {
         LARGE_LAST
     }
 
-    /** Each level includes the previous one. */
+    /** What fails at the peak of the first burst. */
     public enum Faults {
         NONE,
         MACHINE,
-        SITE
+        /** Includes {@link #MACHINE}. */
+        SITE,
+        /** Fifteen leaders, a host site and three partitions, among the origins and their nearest hosts. */
+        REGION
     }
 
     /** Sets the number of sites, and keeps the origins and requests per site. */
@@ -130,7 +138,8 @@ public final class GeneratorSettings {
     }
 
     void checkValues() {
-        checkRange("site count", siteCount, 2, topology == Topology.NON_METRIC ? 1_500 : Directory.MAX_SITE_COUNT);
+        boolean linksEveryPair = topology == Topology.NON_METRIC || topology == Topology.UNIFORM;
+        checkRange("site count", siteCount, 2, linksEveryPair ? 1_500 : Directory.MAX_SITE_COUNT);
         checkRange("origin count", originCount, 1, siteCount);
         checkRange(
                 "maximum machine count",

@@ -11,6 +11,7 @@ public enum Shape {
     HERDING,
     SURGE,
     NON_METRIC,
+    EQUIDISTANT,
     OVERLOAD,
     FRAGMENTED,
     SUSTAINED,
@@ -53,6 +54,17 @@ public enum Shape {
                 settings.topology = GeneratorSettings.Topology.NON_METRIC;
                 settings.areaScale = 0.4;
                 settings.splitOrigins = true;
+            }
+            case EQUIDISTANT -> {
+                settings.siteCount = 7;
+                settings.minMachineCount = 36;
+                settings.topology = GeneratorSettings.Topology.UNIFORM;
+                // A width of 30 ms.
+                settings.areaScale = 0.309;
+                settings.minLatencyLimitMs = 50;
+                settings.originCount = 2;
+                settings.requestCount = 400;
+                settings.offloadFraction = 1;
             }
             case OVERLOAD -> settings.demandRatio = 3;
             case FRAGMENTED -> {

@@ -76,7 +76,7 @@ final class TaskGenerator {
                 type.slots(),
                 type.memoryMib(),
                 type.uplinkMbps(),
-                LATENCY_LIMITS_MS[random.nextInt(LATENCY_LIMITS_MS.length)],
+                Math.max(settings.minLatencyLimitMs, LATENCY_LIMITS_MS[random.nextInt(LATENCY_LIMITS_MS.length)]),
                 random.nextInt(3_600, 14_400),
                 selectPriority(type.kind() == TaskKind.CAMERA ? CAMERA_PRIORITY : CHAT_PRIORITY),
                 null,
