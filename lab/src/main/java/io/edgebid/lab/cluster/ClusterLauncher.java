@@ -19,6 +19,12 @@ import java.util.function.Consumer;
 
 /** Starts nodes on this host. If a launch fails or is interrupted, the nodes that it started are stopped. */
 public final class ClusterLauncher {
+    /**
+     * Other hosts dial a node as soon as it listens. If all nodes of this host warm up at once, the first to listen get too
+     * little processor time for those handshakes (journal/separate-hosts.md).
+     */
+    private static final int START_BATCH_SIZE = 2 * Runtime.getRuntime().availableProcessors();
+
     private final JvmSource jvmSource;
     private final Consumer<String> progress;
 
@@ -120,6 +126,17 @@ public final class ClusterLauncher {
                 entries.add(
                         entry.withProcess(pid, directory.getDataDirectory(node), jvm.createCommand(directory, node)));
                 cluster.checkNodesAlive();
+                if (stage == ReadinessMonitor.Stage.LIVE && entries.size() % START_BATCH_SIZE == 0) {
+                    List<ClusterManifest.Node> batch =
+                            List.copyOf(entries.subList(entries.size() - START_BATCH_SIZE, entries.size()));
+                    ReadinessMonitor.waitUntilReached(
+                            stage,
+                            new ClusterManifest(manifest.token(), batch, manifest.authority()),
+                            pids,
+                            cluster::checkNodesAlive,
+                            _ -> {});
+                    progress.accept(entries.size() + " of " + manifest.nodes().size() + " nodes live");
+                }
             }
             new ClusterManifest(manifest.token(), entries, manifest.authority()).write(directory.root());
             ReadinessMonitor.waitUntilReached(stage, manifest, pids, cluster::checkNodesAlive, progress);
