@@ -58,7 +58,10 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Nullable
     Integer maxMachineCount;
 
-    @Option(names = "--topology", paramLabel = "NAME", description = "mesh, ring, star, clustered, non_metric or uniform.")
+    @Option(
+            names = "--topology",
+            paramLabel = "NAME",
+            description = "mesh, ring, star, clustered, non_metric or uniform.")
     GeneratorSettings.@Nullable Topology topology;
 
     @Option(names = "--area-scale", paramLabel = "X", description = "Area as a multiple of the default.")

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
@@ -54,9 +53,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
                     .setTcpUserTimeout(ACKNOWLEDGEMENT_TIMEOUT_MILLIS)
                     .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
                     .setTcpKeepIntvl(1);
-            if (Transport.LOSS_RECOVERY.contains("timeout")) {
-                socket.config().setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", 6, 45), 10_000);
-            }
         }
         engine = dialedPeer != null && dialedPeer.isForBlobs()
                 ? tls.createBlobEngine(channel.alloc())

@@ -17,7 +17,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -41,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * get a second one when the first is sent, so that no other frame waits behind them.
  */
 public final class Transport implements Network {
-    /** Selects the designs that journal/packet-loss.md compares: duplicate, hedge or timeout. */
-    static final String LOSS_RECOVERY = System.getProperty("edgebid.lossRecovery", "");
-
     private static final int MAX_INCOMING_HANDSHAKE_COUNT = 1024;
     // Both are shorter than the kernel's first SYN retransmission (1 s), so that a healed link is found sooner.
     private static final int IN_SITE_CONNECT_TIMEOUT_MILLIS = 150;
@@ -136,28 +132,6 @@ public final class Transport implements Network {
 
     @Override
     public void send(NodeId destination, Frame frame) {
-        sendOnce(destination, frame);
-        if (LOSS_RECOVERY.isEmpty() || !frame.hasEnvelope()) {
-            return;
-        }
-        NodeId relay = new NodeId(destination.site(), (destination.index() + 1) % 3);
-        Peer peer = peers.get(destination);
-        if (LOSS_RECOVERY.contains("duplicate")) {
-            sendOnce(relay, frame);
-        } else if (LOSS_RECOVERY.contains("hedge")
-                && peer != null
-                && peer.isConnected()
-                && peer.listConnections().getFirst().getChannel() instanceof EpollSocketChannel socket
-                && socket.isActive()) {
-            loop.schedule(1000 * socket.tcpInfo().rtt() + 10_000_000, () -> {
-                if (socket.isActive() && socket.tcpInfo().unacked() > 0) {
-                    sendOnce(relay, frame);
-                }
-            });
-        }
-    }
-
-    private void sendOnce(NodeId destination, Frame frame) {
         Peer peer = findPeer(destination, frame.hasBlobTransfer());
         if (peer != null && peer.isForBlobs() && !peer.isConnected() && isAppended(destination)) {
             // This is a request. The node opens a connection for the chunks with which it replies.
