@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [An independent check of the promises](promise-check.md)
 - [Answering within 2 s without a quorum](answer-deadline.md)
 - [Running on separate hosts](separate-hosts.md)
+- [Packet loss between sites](packet-loss.md)
 - [Access to the API](api-access.md)
 - [Metrics, alerts, logs and the API's description](monitoring.md)
 - [Installation and live changes](installation.md)

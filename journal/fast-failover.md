@@ -69,3 +69,16 @@ had 420 ms, with timeouts of 140 and 196 ms at the paused leaders.
 
 In the last row a long stall follows a few short ones. No timeout in tens of milliseconds can tell that from a pause, so an election has to be cheap instead.
 An idle site sends what it did before, which `FastFailoverTest` checks.
+
+## Fifteen leaders at once
+
+`scenario generate --faults region --seed N`, then `simulate --processes-per-site 3 --ready-timeout-s 0`. The targets are a p99 of 500 ms and a share of 97%.
+No run had a violation, and no further mechanism was added. These faults have not run on real processes.
+
+| Seed | Release 0.1.0 | 4a7d8587 |
+|---|---|---|
+| Default | 95.5%, 483 ms | 98.5%, 264 ms |
+| 2 | 95.0%, 388 ms | 99.1%, 140 ms |
+| 3 | 95.6%, 324 ms | 99.5%, 118 ms |
+
+With the default seed, `task_busy` fell from 105 to 3, and 104 answers were `preparing`. The city on which 0.1.0 had 1,235 ms and 91% was evidently harder than these.

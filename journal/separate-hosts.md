@@ -246,3 +246,22 @@ one without power. The longer interruptions are all [inherent limits](../docs/pr
 - The 10.3 s are of 10 tasks whose host lost power and whose origin was then cut off.
 - Tasks whose origin lost power for 7 s were stopped for up to 19.8 s. On abddd83, that was 17.0 to 20.1 s.
 - In 7312 the partition caught 18 tasks in handover. They resumed at their origin after the heal, within 8.6 s of their suspension.
+
+## Repeated on 4a7d8587, with nodes started in batches
+
+All of a host's 48 nodes used to warm up at once, so we suspected that the first to listen got too little processor time for their handshakes. `cluster start` now starts
+two per core and waits until they are live. Two cities of 2,892 processes ran side by side, each on 60 hosts of 4 cores, without an AOT cache or idle time.
+
+**Neither start logged a handshake timeout**, against 9,561 on abddd83. They took 250 and 276 s until the preload, where that build was ready in 184. We did not run this build
+without batches, so other changes may share the gain. The hosts used 141 MiB per process, against 114.
+
+| Scenario | Placed share | Wait p50 | p99 | Maximum | `unknown` | Violations |
+|---|---|---|---|---|---|---|
+| `stadium` | 100.0% | 111 ms | 180 ms | 637 ms | 0 | 17, after the run |
+| Five leaders and all nodes of an origin isolated, and a site partitioned, for 7 to 8 s | 99.0% | 115 ms | 665 ms | 1,981 ms | 23, at that origin | 0 |
+
+The 17 are `execution_without_commitment`, 113 to 114 s after the run's end. Each host copied its live record and then stopped its nodes, without waiting for the other hosts.
+SIGTERM moves tasks, so a late copy can have a start whose commitment an early copy lacks. That fits the record, in which those sites' ledgers have no line from the shutdown,
+but the rest of the ledgers was not kept. Stop every host before copying any record.
+
+The runs of `sustained` failed on a wrong path in our script and were not repeated, so the rate on separate hosts is still unknown.
