@@ -9,6 +9,7 @@ import io.edgebid.core.proto.FailureLocation;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -19,47 +20,61 @@ final class FailedWinners {
     /** As for a failed execution. */
     private static final long PENALTY_DURATION = Timing.fromMillis(Uptime.STABLE_DURATION_MS);
 
+    /** Each further failure doubles it, up to half of the penalty. The first is retried at once. */
+    private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
+
+    private record Penalty(FailureHistory failures, long failureNanos, long retryDelayNanos) {}
+
+    private static final Penalty NONE = new Penalty(FailureHistory.getDefaultInstance(), Timing.NEVER, 0);
+
     private final LeaderContext context;
-    private final Map<String, FailureHistory> failuresByTaskId = new HashMap<>();
+    private final Map<String, Penalty> penaltiesByTaskId = new HashMap<>();
 
     FailedWinners(LeaderContext context) {
         this.context = context;
     }
 
     void add(String taskId, Placement winner) {
-        FailureHistory.Builder failures = getFailures(taskId).toBuilder();
+        Penalty previous = penaltiesByTaskId.getOrDefault(taskId, NONE);
+        FailureHistory.Builder failures = previous.failures().toBuilder();
         FailureHistories.addPenalty(
                 failures,
                 FailureLocation.newBuilder()
                         .setSite(winner.getSite())
                         .setMachine(winner.getMachine())
                         .build());
-        // The count makes each version differ, so only the timer of the latest removes the entry.
-        FailureHistory updated =
-                failures.setFailureCount(failures.getFailureCount() + 1).build();
-        failuresByTaskId.put(taskId, updated);
-        context.schedule(PENALTY_DURATION, () -> failuresByTaskId.remove(taskId, updated));
+        long delayNanos = previous.equals(NONE)
+                ? 0
+                : Math.clamp(2 * previous.retryDelayNanos(), MIN_RETRY_DELAY, PENALTY_DURATION / 2);
+        Penalty penalty = new Penalty(failures.build(), context.getNowNanos(), delayNanos);
+        penaltiesByTaskId.put(taskId, penalty);
+        context.schedule(PENALTY_DURATION, () -> penaltiesByTaskId.remove(taskId, penalty));
+    }
+
+    /** Returns whether the task's next move must wait, since each try makes a site load the model. */
+    boolean isBackingOff(String taskId) {
+        Penalty penalty = penaltiesByTaskId.getOrDefault(taskId, NONE);
+        return context.getAge(penalty.failureNanos()) < penalty.retryDelayNanos();
     }
 
     /** Returns whether any machine of the site has failed to prepare the task. */
     boolean containsSite(String taskId, String site) {
-        return getFailures(taskId).getLocationsList().stream()
+        return listLocations(taskId).stream()
                 .anyMatch(location -> location.getSite().equals(site));
     }
 
     /** Returns the task as it is announced, with those machines among its failure locations. */
     TaskRecord applyPenalties(TaskRecord task) {
-        FailureHistory failures = failuresByTaskId.get(task.getSpec().getId());
-        if (failures == null) {
+        List<FailureLocation> locations = listLocations(task.getSpec().getId());
+        if (locations.isEmpty()) {
             return task;
         }
         TaskRecord.Builder penalized = task.toBuilder();
-        failures.getLocationsList()
-                .forEach(location -> FailureHistories.addPenalty(penalized.getFailuresBuilder(), location));
+        locations.forEach(location -> FailureHistories.addPenalty(penalized.getFailuresBuilder(), location));
         return penalized.build();
     }
 
-    private FailureHistory getFailures(String taskId) {
-        return failuresByTaskId.getOrDefault(taskId, FailureHistory.getDefaultInstance());
+    private List<FailureLocation> listLocations(String taskId) {
+        return penaltiesByTaskId.getOrDefault(taskId, NONE).failures().getLocationsList();
     }
 }

@@ -123,6 +123,13 @@ public final class MoveCoordinator {
                 && !Checkpoints.isTooLarge(task.getCheckpointError());
     }
 
+    /** Returns whether the task's preparations have failed so often that a move which no client asks for must wait. */
+    public boolean isBackingOff(TaskRecord task) {
+        return origin.getPreparations()
+                .getFailedWinners()
+                .isBackingOff(task.getSpec().getId());
+    }
+
     /** Returns whether neither another move nor an unreachable host is in the way of a move. */
     boolean isIdle(TaskRecord task) {
         return origin.isSettled(task) && !isMoving(task.getSpec().getId()) && !isHostUnreachable(task);

@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Quotas;
@@ -13,20 +14,25 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Chooses which tasks leave a site. An instance serves one decision, since it caches what the load reports say. */
 final class EvictionChoice {
-    private record Ranked(Reservation reservation, boolean lacksDestination, double freedResources) {}
+    private record Ranked(Reservation reservation, boolean lacksDestination, boolean cold, double freedResources) {}
 
-    /** Tasks with a destination, then the lowest priority, the fewest tasks, and the most sites to choose from. */
+    /** Tasks with a destination, then the lowest priority, a warm destination, the fewest tasks, and the most sites to choose from. */
     private static final Comparator<Ranked> ORDER = Comparator.comparing(Ranked::lacksDestination)
             .thenComparingInt(ranked -> ranked.reservation().getSpec().getPriority())
+            .thenComparing(Ranked::cold)
             .thenComparingDouble(ranked -> -ranked.freedResources())
             .thenComparingDouble(ranked -> -ranked.reservation().getSpec().getLatencyLimitMs());
 
     private final PeerTable peers;
     private final Evictions evictions;
     private final Map<TaskSpec, Long> nearestRoomNanosByShape = new HashMap<>();
+    /** For each model, the round trip within which sites report warm room for each total of tasks. */
+    private final Map<String, NavigableMap<Long, Long>> warmRadiiByModel = new HashMap<>();
 
     EvictionChoice(PeerTable peers, Evictions evictions) {
         this.peers = peers;
@@ -35,14 +41,24 @@ final class EvictionChoice {
 
     /** Orders the candidates by how well each relieves {@code excess}. Size beyond the excess counts for nothing. */
     List<Reservation> rank(List<Reservation> candidates, Resources excess) {
-        return candidates.stream()
+        List<Ranked> ranking = candidates.stream()
                 .map(candidate -> new Ranked(
                         candidate,
                         !hasDestination(candidate.getSpec()),
+                        /* cold= */ true,
                         evictions.computeFreedResources(candidate).min(excess).sumShares(excess)))
                 .sorted(ORDER)
-                .map(Ranked::reservation)
                 .toList();
+        // The best candidates of a model use up its warm room.
+        Map<String, Long> warmCountsByModel = new HashMap<>();
+        List<Ranked> reranked = new ArrayList<>();
+        for (Ranked ranked : ranking) {
+            TaskSpec spec = ranked.reservation().getSpec();
+            boolean warm = hasWarmDestination(spec, warmCountsByModel.getOrDefault(spec.getModel(), 0L));
+            warmCountsByModel.merge(spec.getModel(), warm ? 1L : 0L, Long::sum);
+            reranked.add(new Ranked(ranked.reservation(), ranked.lacksDestination(), !warm, ranked.freedResources()));
+        }
+        return reranked.stream().sorted(ORDER).map(Ranked::reservation).toList();
     }
 
     /** Returns the best candidates that together relieve {@code excess}, or as much of it as they can. */
@@ -83,6 +99,29 @@ final class EvictionChoice {
                 .build();
         return nearestRoomNanosByShape.computeIfAbsent(shape, this::findNearestRoomNanos)
                 <= Timing.fromLatencyLimit(spec.getLatencyLimitMs());
+    }
+
+    /** Returns whether the sites within the limit report warm room for more than {@code takenCount} tasks. */
+    private boolean hasWarmDestination(TaskSpec spec, long takenCount) {
+        Map.Entry<Long, Long> radius = warmRadiiByModel
+                .computeIfAbsent(spec.getModel(), this::computeWarmRadii)
+                .higherEntry(takenCount);
+        return radius != null && radius.getValue() <= Timing.fromLatencyLimit(spec.getLatencyLimitMs());
+    }
+
+    private NavigableMap<Long, Long> computeWarmRadii(String model) {
+        int modelHash = Models.hashName(model);
+        NavigableMap<Long, Long> countsByRttNanos = new TreeMap<>();
+        for (Peer peer : peers.getCandidates()) {
+            long count = peer.getLoad().countWarmRoom(modelHash);
+            if (count > 0) {
+                countsByRttNanos.merge(peer.getRtt().getUpperBoundNanos(), count, Long::sum);
+            }
+        }
+        NavigableMap<Long, Long> radii = new TreeMap<>();
+        countsByRttNanos.forEach(
+                (rttNanos, count) -> radii.put(count + (radii.isEmpty() ? 0 : radii.lastKey()), rttNanos));
+        return radii;
     }
 
     private long findNearestRoomNanos(TaskSpec shape) {

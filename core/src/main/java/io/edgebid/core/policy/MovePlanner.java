@@ -152,10 +152,10 @@ public final class MovePlanner {
     /** Each failed move has restarted the task, so one that works where it is waits ever longer for the next. */
     private boolean isMovable(TaskRecord task, MoveCause cause) {
         int quadruplingCount = Math.min(task.getFailedMoveCount() - 2, MAX_QUADRUPLING_COUNT);
+        boolean delayed = quadruplingCount >= 0
+                && context.getAge(tasks.getMoveNanos(task)) < (FAILED_MOVE_DELAY << (2 * quadruplingCount));
         return moves.isMovable(task)
-                && (quadruplingCount < 0
-                        || cause == MoveCause.MOVE_CAUSE_FAILURE
-                        || context.getAge(tasks.getMoveNanos(task)) >= (FAILED_MOVE_DELAY << (2 * quadruplingCount)));
+                && (cause == MoveCause.MOVE_CAUSE_FAILURE || !(delayed || moves.isBackingOff(task)));
     }
 
     /** Returns why a policy may not move this origin's task now, or null if it may. */

@@ -130,7 +130,10 @@ class DrainReadinessTest extends AbstractProtocolTest {
 
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
         city.advanceMillis(30_000);
-        assertThat(city.getSite(HOST).getCommitted().getAcceleratorSlots()).isEqualTo(300);
+        // A task that is being prepared has a slot at both sites.
+        assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()
+                        + city.getSite(HOST).getCommitted().getAcceleratorSlots())
+                .isEqualTo(3000 + 300);
 
         // Each wave also prefills its transcripts, for up to 3.3 s, and then a new turn.
         city.advanceMillis(640_000);

@@ -23,8 +23,12 @@ enum FaultPoint {
     EVICTION,
     SUSPENDED_STATUS,
     PREPARE,
+    COMMITTED_STATUS,
     PREPARED_STATUS,
+    FAILED_PREPARATION_STATUS,
+    MOVE_NOTICE,
     CHECKPOINT_REQUEST,
+    CHECKPOINT_STATUS,
     CONFIRM,
     OTHER_STATUS,
     RELEASE,
@@ -40,6 +44,8 @@ enum FaultPoint {
     LEADER_NOTICE,
     WORKER_HEARTBEAT,
     WORKER_CHANGE,
+    WORKER_PREPARATION,
+    WORKER_CHECKPOINT_REQUEST,
     WORKER_START,
     WORKER_STOP,
     WORKER_RENEWAL,
@@ -63,8 +69,18 @@ enum FaultPoint {
     DIRECTORY_SYNC;
 
     /** Few runs have a fault armed when they reach one of these, unless they are drawn more often. */
-    static final List<FaultPoint> HANDOVER_STEPS =
-            List.of(SUSPEND, SUSPENDED_STATUS, PREPARE, PREPARED_STATUS, CONFIRM);
+    static final List<FaultPoint> HANDOVER_STEPS = List.of(
+            SUSPEND,
+            SUSPENDED_STATUS,
+            PREPARE,
+            COMMITTED_STATUS,
+            PREPARED_STATUS,
+            FAILED_PREPARATION_STATUS,
+            CHECKPOINT_REQUEST,
+            CHECKPOINT_STATUS,
+            WORKER_PREPARATION,
+            WORKER_CHECKPOINT_REQUEST,
+            CONFIRM);
 
     static FaultPoint classifyOperation(MemoryDisk.Operation operation) {
         return switch (operation) {
@@ -112,7 +128,8 @@ enum FaultPoint {
             case CHECKPOINT_REQUEST -> CHECKPOINT_REQUEST;
             case CONFIRM -> CONFIRM;
             case SUSPEND -> SUSPEND;
-            case EVICTION, MOVE_NOTICE -> EVICTION;
+            case EVICTION -> EVICTION;
+            case MOVE_NOTICE -> MOVE_NOTICE;
             case RELEASE, RELAYED_RELEASE -> RELEASE;
             case STATUS -> classifyStatus(message.getStatus());
             case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, BODY_NOT_SET -> PROBE;
@@ -125,14 +142,26 @@ enum FaultPoint {
 
     private static FaultPoint classifyStatus(PlacementStatus status) {
         if (status.getPhase() != PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
-            return OTHER_STATUS;
+            return status.getCheckpointRequestId() != 0 ? CHECKPOINT_STATUS : OTHER_STATUS;
         }
-        return status.getEpoch() == 0 ? PREPARED_STATUS : SUSPENDED_STATUS;
+        if (!status.getPreparation().getFailure().isEmpty()) {
+            return FAILED_PREPARATION_STATUS;
+        }
+        if (status.getPreparation().getPreparedRevision() != 0) {
+            return PREPARED_STATUS;
+        }
+        return status.getEpoch() == 0 ? COMMITTED_STATUS : SUSPENDED_STATUS;
     }
 
     private static FaultPoint classifyCommand(WorkerCommand command) {
         if (command.getStopsCount() > 0) {
             return WORKER_STOP;
+        }
+        if (command.getPreparationsCount() > 0) {
+            return WORKER_PREPARATION;
+        }
+        if (command.getCheckpointRequestsCount() > 0) {
+            return WORKER_CHECKPOINT_REQUEST;
         }
         return command.getStartsCount() > 0 ? WORKER_START : WORKER_RENEWAL;
     }

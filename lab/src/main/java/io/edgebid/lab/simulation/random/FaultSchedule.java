@@ -53,6 +53,7 @@ final class FaultSchedule implements SimulationListener {
     private final FaultHistory history;
     private final ProcessFaults processes;
     private final NetworkFaults network;
+    private final PreparationFaults preparations;
     private final Map<String, QuorumMonitor> quorumMonitorsBySite = new LinkedHashMap<>();
     private final List<QuorumOutage> quorumOutages = new ArrayList<>();
     private final RandomGenerator random;
@@ -72,6 +73,7 @@ final class FaultSchedule implements SimulationListener {
         this.history = new FaultHistory(city);
         this.network = new NetworkFaults(city, links, history, random);
         this.processes = new ProcessFaults(city, history, network, random, coverage, node -> addNodeFault(node, 0));
+        this.preparations = new PreparationFaults(city, random);
         this.random = random;
         this.coverage = coverage;
         this.scope = drawElement(random, List.of(Scope.MACHINE, Scope.LINKS, Scope.SITE, Scope.SITE));
@@ -81,6 +83,10 @@ final class FaultSchedule implements SimulationListener {
         for (int remainingCount = random.nextInt(1, 7); remainingCount > 0; remainingCount--) {
             kinds.add(drawElement(random, permittedKinds));
         }
+    }
+
+    PreparationFaults getPreparations() {
+        return preparations;
     }
 
     List<HistoryLine> getHistory() {
@@ -109,6 +115,7 @@ final class FaultSchedule implements SimulationListener {
         return Checker.findViolations(record).stream()
                 .filter(violation ->
                         violation.rule() != Rule.RETURN_OVERDUE || !kinds.contains(FaultKind.ENVELOPE_REPLAY))
+                .filter(violation -> !preparations.explains(violation))
                 .toList();
     }
 

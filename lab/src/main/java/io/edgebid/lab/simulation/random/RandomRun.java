@@ -19,7 +19,6 @@ import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
 import io.edgebid.node.config.NegotiationOverrides.AddressingName;
-import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.replication.SnapshotInterval;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -104,11 +103,14 @@ public record RandomRun(
         CheckpointCheck checkpoints =
                 seed % CHECKPOINT_PERIOD == 0 ? new CheckpointCheck(city, new SplittableRandom(~seed), coverage) : null;
         List<String> failures = new ArrayList<>();
-        SimulatedReplay replay =
-                new SimulatedReplay(city, new IdempotencyCheck(city, random.split(), coverage, failures::add), () -> {
+        SimulatedReplay replay = new SimulatedReplay(
+                city,
+                faults.getPreparations()
+                        .wrapSender(new IdempotencyCheck(city, random.split(), coverage, failures::add)),
+                () -> {
                     city.addListener(coverage);
                     faults.start(Timing.fromMillis(durationMs));
-                    failPreparations(city, new SplittableRandom(-seed), Timing.fromMillis(durationMs));
+                    faults.getPreparations().start(Timing.fromMillis(durationMs));
                     if (random.nextInt(4) == 0) {
                         scheduleRedeclarations(
                                 city, scenario.city(), random.split(), Timing.fromMillis(durationMs), hasDevices);
@@ -124,7 +126,8 @@ public record RandomRun(
             city.runUntilReady();
             history.addAll(replay.replayScenario(scenario, ReplayTiming.NO_WAITS));
             history.addAll(faults.getHistory());
-            long extensionNanos = backoff.computeExtensionNanos();
+            long extensionNanos = Math.max(
+                    backoff.computeExtensionNanos(), faults.getPreparations().computeExtensionNanos());
             if (extensionNanos > 0) {
                 city.getEvents().advanceTime(extensionNanos);
             }
@@ -173,18 +176,6 @@ public record RandomRun(
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + formatStackTrace(e));
             return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(faults.getHistory()));
         }
-    }
-
-    /** For {@code durationNanos}, makes a share of the preparations fail, at any time from their creation to their start. */
-    private static void failPreparations(SimulatedCity city, RandomGenerator random, long durationNanos) {
-        double failureRate = drawElement(random, List.of(0.0, 0.0, 0.1, 0.5));
-        long endNanos = city.getEvents().getNowNanos() + durationNanos;
-        city.listNodes()
-                .forEach(node -> node.getProcessModel()
-                        .setPreparationFailures(
-                                _ -> city.getEvents().getNowNanos() < endNanos && random.nextDouble() < failureRate
-                                        ? Timing.fromMillis(drawLogUniform(random, 0.1, 3000))
-                                        : Fault.NEVER));
     }
 
     private static void setMaxStopNanos(SimulatedCity city, long maxStopNanos) {

@@ -1,0 +1,204 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.CityFixture.FrameCapture;
+import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A fault during a preparation costs time, but neither the task's results, the move, its deadline nor capacity. */
+class CutoverFaultTest extends AbstractCutoverTest {
+    /** The message at whose first transmission the fault occurs. */
+    enum Step {
+        PREPARE(SiteMessage::hasPrepare),
+        COMMITTED(message -> message.getStatus().hasPreparation()),
+        PREPARED(message -> message.getStatus().getPreparation().getPreparedRevision() != 0),
+        CHECKPOINT_REQUEST(SiteMessage::hasCheckpointRequest),
+        CHECKPOINT(message -> message.getStatus().getCheckpointRequestId() != 0),
+        CATCH_UP(message -> message.getPrepare().getCheckpoint().getElapsedMs() > 20_000);
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        final Predicate<SiteMessage> condition;
+
+        Step(Predicate<SiteMessage> condition) {
+            this.condition = condition;
+        }
+    }
+
+    static Stream<Arguments> listFailovers() {
+        return Stream.of(Step.values())
+                .flatMap(step -> Stream.of(ORIGIN, HOST, SPARE).map(site -> Arguments.of(step, site)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFailovers")
+    void failoverAtAnySiteLeavesNoGap(Step step, String failingSite) {
+        startGuestChat();
+        FrameCapture trigger = city.recordFrames(hasMessage(step.condition));
+        var _ = startOffload(TASK, 60_000);
+        trigger.awaitFrame();
+
+        city.getLeader(failingSite).cutPower();
+
+        assertMovedWithoutGap();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lostMessageLeavesNoGap(Step step) {
+        startGuestChat();
+        FrameCapture lost = city.interceptFrames(hasMessage(step.condition));
+        var _ = startOffload(TASK, 60_000);
+
+        lost.awaitFrame();
+        lost.stopCapture();
+
+        assertMovedWithoutGap();
+    }
+
+    @Test
+    void deadlineSurvivesAFailover() {
+        startReadyTask(createChat(), HOST);
+        double startMillis = city.getTimeMillis();
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(5000);
+
+        city.getLeader(ORIGIN).cutPower();
+        city.advanceMillis(5000);
+
+        assertThat(getFirstStopMillis() - startMillis).isBetween(9000.0, 9200.0);
+    }
+
+    @Test
+    void deadlineSurvivesTheLossOfTheWinner() {
+        startReadyTask(createChat(), HOST, SPARE);
+        double startMillis = city.getTimeMillis();
+        String winner = city.offloadTask(ORIGIN, TASK).getSite();
+        city.advanceMillis(2000);
+
+        city.partitionSites(winner);
+        city.advanceMillis(8000);
+
+        assertThat(getFirstStopMillis() - startMillis).isBetween(9000.0, 9200.0);
+        assertExecutionSites(TASK, ORIGIN, getOtherSite(winner));
+    }
+
+    @Test
+    void winnerWhoseMachineDiesIsReplaced() {
+        startReadyTask(createCamera(), HOST, SPARE);
+        String winner = city.offloadTask(ORIGIN, TASK).getSite();
+
+        city.getNode(winner, WORKER).cutPower();
+
+        assertThat(awaitGapMillis(1, 9000)).isLessThan(MAX_GAP_MILLIS);
+        assertExecutionSites(TASK, ORIGIN, getOtherSite(winner));
+        assertCommittedTaskCount(winner, 0);
+    }
+
+    @Test
+    void machineThatFailedToPrepareIsChosenLast() {
+        startReadyTask(createCamera(), HOST, SPARE);
+        failPreparations(HOST, 100);
+        city.sendDrainRequest(SPARE, DrainRequest.newBuilder().setDraining(true));
+        assertPreparing(city.offloadTask(ORIGIN, TASK), HOST);
+        city.sendDrainRequest(SPARE, DrainRequest.newBuilder().setDraining(false));
+        FrameCapture bids = city.recordFrames(hasMessage(SiteMessage::hasBid).and(CityFixture.isFrom(HOST)));
+
+        assertThat(awaitGapMillis(1, 9000)).isLessThan(MAX_GAP_MILLIS);
+
+        assertExecutionSites(TASK, ORIGIN, SPARE);
+        assertThat(bids.listFrames()).isEmpty();
+        assertThat(describeMoveEvents()).startsWith("PLACED host preparing", "PREPARATION_ABORTED host");
+    }
+
+    @Test
+    void onlyWinnerThatKeepsFailingNeverStopsTheTask() {
+        startReadyTask(createCamera(), HOST);
+        failPreparations(HOST, 100);
+        FrameCapture prepares = city.recordFrames(hasMessage(SiteMessage::hasPrepare));
+
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(60_000);
+        assertExecutionSites(TASK, ORIGIN);
+        assertThat(prepares.listFrames()).hasSizeLessThan(10);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setPreparationFailures(_ -> Fault.NEVER));
+
+        assertThat(awaitGapMillis(1, 70_000)).isLessThan(MAX_GAP_MILLIS);
+    }
+
+    @Test
+    void taskWhoseSourceDiesStartsAtTheWinnerThatWasPreparing() {
+        startReadyTask(createCamera(), HOST);
+        city.offloadTask(ORIGIN, TASK);
+
+        city.getNode(ORIGIN, WORKER).cutPower();
+        city.advanceMillis(4000);
+
+        assertExecutionSites(TASK, ORIGIN, HOST);
+        assertThat(city.listExecutions(TASK).getLast()).matches(Execution::wasReadyAtStart);
+    }
+
+    @Test
+    void winnerPreparesWhileTheLeaseOfASilentSourceRunsOut() {
+        startReadyTask(createTask(TASK), HOST);
+        city.getNode(ORIGIN, WORKER).cutPower();
+        city.advanceMillis(1600);
+
+        assertPreparing(city.offloadTask(ORIGIN, TASK), HOST);
+        city.advanceMillis(2500);
+
+        assertExecutionSites(TASK, ORIGIN, HOST);
+        assertThat(city.listExecutions(TASK).getLast()).matches(Execution::wasReadyAtStart);
+    }
+
+    @Test
+    void sourceThatIsNoLongerReadyDoesNotWait() {
+        city = CityFixture.builder()
+                .addSite(createColdSite(ORIGIN))
+                .addSite(createColdSite(HOST))
+                .startCity();
+        city.getNode(ORIGIN, WORKER)
+                .getProcessModel()
+                .setFaults((_, _) -> new Fault(Timing.fromMillis(18_000), Fault.NEVER));
+        city.submitTask(ORIGIN, createChat());
+        awaitReady(TASK);
+
+        assertPreparing(city.offloadTask(ORIGIN, TASK), HOST);
+        city.advanceMillis(2000);
+
+        assertExecutionSites(TASK, ORIGIN, HOST);
+    }
+
+    /** Runs a chat at the host until it is ready, and leaves only the spare site to take it. */
+    private void startGuestChat() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 0, NO_CACHE))
+                .addSite(createColdSite(HOST))
+                .addSite(createSiteWithPolicy(SPARE, 2, NO_CACHE))
+                .startCity();
+        submitToHost(ORIGIN, createChat().setMemoryMib(4096), HOST);
+        city.advanceMillis(30_000);
+    }
+
+    private void assertMovedWithoutGap() {
+        assertThat(awaitGapMillis(1, 12_000)).isLessThan(2 * MAX_GAP_MILLIS);
+        assertExecutionSites(TASK, HOST, SPARE);
+    }
+
+    private static String getOtherSite(String winner) {
+        return winner.equals(HOST) ? SPARE : HOST;
+    }
+}
