@@ -11,6 +11,8 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Admission control and overload](admission-control.md)
 - [One admission queue, and clients last](admission-queue.md)
 - [Handover](handover.md)
+- [Preparing a move before its source stops](prepared-moves.md)
+- [A declared fleet](declared-fleet.md)
 - [Stops that take seconds](long-stops.md)
 - [Moves that no client names](self-management.md)
 - [Site leases and witnesses](site-leases.md)

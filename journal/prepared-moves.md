@@ -1,0 +1,63 @@
+# Preparing a move before its source stops
+
+## The problem
+
+Release 0.3.0 stopped a task as soon as a winner held capacity, and loaded its model afterwards. The next execution started 25 ms later at p99, but
+[the service gap](service-gap-baseline.md) was 3.1 s for cameras and 85 s for chats in the simulated `stadium`.
+
+Two requirements limit a remedy. A request is answered within 2 s, and an overloaded site must have its capacity back within 10 s.
+
+## The design
+
+[The protocol](../docs/protocol.md#handover) has the steps. The decisions:
+
+- **Answer when the winner has committed the capacity.** A load outlasts both the request and the hold. The answer is `delay: preparing`, as for [a slow stop](long-stops.md).
+- **Commit the move at the origin first.** The winner lists the reservation in each lease renewal, and the origin releases whatever its records do not name. So no fault leaks capacity.
+- **Give a preparation no epoch.** It publishes nothing, so the origin can drop it without a reply. The argument for a single owner is unchanged.
+- **Catch up in rounds,** like the pre-copy of a virtual machine. The last round's work is restored after the stop, so the cutover waits for a round within 50 ms
+  of the round trips. A state that changes as fast as it travels never gives one, so there are at most five.
+- **Store the deadline, not the rounds.** A new leader starts them again.
+- **Force the cutover at a deadline.** It is 9 s where the source needs its capacity, which leaves 1 s for the stop and the release, and 600 s where it does not.
+
+A task occupies capacity at two sites while it is prepared. Clients can no longer expect an endpoint in the answer to a move.
+
+## Alternatives
+
+These were judged on paper. None was built or measured.
+
+| Option | Why not |
+|---|---|
+| Only [cache the models](warm-capacity.md) | A chat would still prefill its transcript after the stop, and each cache miss would cost a whole load |
+| Answer after the start | A load does not fit in 2 s |
+| Load under the hold | A hold expires within 3 s |
+| Start the new execution, then stop the old one | Two executions would publish at once |
+| Restore one checkpoint, without rounds | All work done during a long load would be restored inside the gap |
+| No deadline | One cold model would keep an overloaded site full for over a minute |
+
+## Results
+
+`tools/measure/simulate-shapes`: simulated, one run of each shape. The runs predate the last changes to the model cache, so they are not the release's figures.
+Bold values miss their target.
+
+| Shape | Placed share | p99 wait, ms | 5 round trips, ms | Avoidable refusals | Messages per request | p99 service gap, ms | Forced cutovers |
+|---|---|---|---|---|---|---|---|
+| `--shape small` | 100.0% | 62 | 154 | 0.0% | 4.0 | 16 | 0 |
+| `--shape herding --sites 18 --offload-fraction 1` | 100.0% | 119 | 300 | 0.0% | 5.2 | **74958** | 5 |
+| `--shape fragmented --sites 40` | 99.4% | 176 | 337 | 0.0% | 3.7 | **317** | 4 |
+| `--sites 40 --topology ring --scarce memory` | 100.0% | 150 | 410 | 0.0% | 3.4 | **76256** | 18 |
+| `--sites 40 --topology star --scarce uplink` | 103.1% | 202 | 442 | 0.0% | 2.7 | 39 | 0 |
+| `--sites 40 --topology clustered --task-sizes large` | 100.0% | 115 | 293 | 0.0% | 5.0 | 29 | 0 |
+| `--sites 40 --topology non_metric --offload-fraction 0` | 100.0% | 105 | 548 | 0.0% | 4.0 | 0 | 0 |
+| `--sites 40 --arrival loose_first --demand 1` | 100.0% | 126 | 337 | 0.0% | 3.3 | 33 | 2 |
+| `--sites 40 --arrival tight_first --demand 1.2 --task-sizes small` | 100.0% | 117 | 337 | 0.0% | 2.9 | 31 | 0 |
+| `--sites 40 --demand 2` | 98.5% | 183 | 337 | 0.1% | 3.3 | **74933** | 6 |
+| `--sites 40 --demand 0.3 --offload-fraction 1` | 100.0% | 108 | 337 | 0.0% | 5.0 | 28 | 0 |
+| `--sites 40 --area-scale 0.1 --demand 1 --burst-ms 1000` | 100.0% | 57 | 130 | 0.0% | 3.5 | 15 | 2 |
+| `--sites 40 --origins 1 --offload-fraction 0` | 100.0% | 119 | 337 | 0.0% | 4.0 | 0 | 0 |
+| `--sites 60 --min-machines 3 --max-machines 6 --requests 300 --mixed-machines` | 99.7% | 126 | 350 | 0.0% | 4.3 | 32 | 0 |
+| `--sites 120 --demand 1.5` | 99.8% | 149 | 344 | 0.0% | 3.3 | 37 | 12 |
+| `--sites 160 --area-scale 2` | 100.0% | 153 | 462 | 0.0% | 3.3 | 39 | 3 |
+| `--shape overload` | **96.4%** | **359** | 344 | 0.5% | 3.6 | **74657** | 12 |
+
+In twelve shapes the p99 gap is at most 39 ms; two of them have no offloads. In four it is about 75 s, and in one 317 ms. Each of those five has forced cutovers.
+A preparation cannot hide a load that is longer than its deadline, so such a task needs a warm winner or a higher `max_preparation_s`.
