@@ -7,7 +7,6 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Scarce capacity in a large city](scarce-capacity.md)
 - [Selecting bidders within a radius](selection.md)
 - [Warm spare capacity, and bids that price the load](warm-capacity.md)
-- [The burst figures of release 0.3.0](release-0.3.0.md)
 - [Admission control and overload](admission-control.md)
 - [One admission queue, and clients last](admission-queue.md)
 - [Handover](handover.md)

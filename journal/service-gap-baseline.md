@@ -8,7 +8,7 @@ and a chat has to prefill its transcript. The record had no event for that, and 
 ## Baseline
 
 The code of 59879384 with the recording of 48216fa5, the model store that the model events come from, and one change: a simulated chat is ready only after its prefill. Load
-and prefill times are unchanged. `simulate --idle-s 120` on the cities of [0.3.0's figures](release-0.3.0.md), one process per machine, seeds 1, 2 and 3. Times are in ms.
+and prefill times are unchanged. `simulate --idle-s 120` on the cities of 0.3.0's figures (`docs/performance.md` at 59879384), one process per machine, seeds 1, 2 and 3. Times are in ms.
 
 | | Samples | `stadium` | Samples | `herding` |
 |---|---|---|---|---|
