@@ -5,7 +5,7 @@ import multiprocessing
 
 from bench_checks import BenchRecord
 from feature_damages import (EVENT_DAMAGES, HEALTH_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES, RECOVERY_DAMAGES, SLOW_LINK_DAMAGES,
-                             STATUS_DAMAGES, SURGE_DAMAGES)
+                             STATUS_DAMAGES, SURGE_DAMAGES, UPDATE_DAMAGES)
 from records import SECOND_US, Findings
 
 PARALLEL_CHECK_COUNT = 4
@@ -124,7 +124,7 @@ def list_damages(record):
         damages += [*EVENT_DAMAGES.items(), *STATUS_DAMAGES.items()]
         features = {call["op"] for call in record.calls} | {fault["action"] for fault in record.faults}
         for feature, group in (("drain", POLICY_DAMAGES), ("dry_run", SURGE_DAMAGES), ("slow_link", SLOW_LINK_DAMAGES),
-                               ("kill", RECOVERY_DAMAGES)):
+                               ("kill", RECOVERY_DAMAGES), ("update", UPDATE_DAMAGES)):
             damages += group.items() if feature in features else ()
         damages += PROCESS_DAMAGES.items() if record.has_processes else ()
         damages += HEALTH_DAMAGES.items() if record.summary["broken_slots"] else ()

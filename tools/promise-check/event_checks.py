@@ -7,7 +7,7 @@ import itertools
 from records import SECOND_US, group_by
 
 ENDED_TYPES = ("completed", "cancelled")
-REQUEST_CAUSES = {"submit": "submission", "offload": "offload", "shed": "offload", "recall": "recall"}
+REQUEST_CAUSES = {"submit": "submission", "offload": "offload", "shed": "offload", "recall": "recall", "update": "update"}
 
 
 def parse_time_us(event):

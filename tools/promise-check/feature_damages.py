@@ -122,6 +122,12 @@ def delay_failovers(record):
     select_rows(record.calls, op="site", status=200)[0]["answered_us"] += 2 * SECOND_US
 
 
+def revert_updates(record):
+    tasks = {task["id"]: task for task in select_tasks(record)}
+    for view in select_answers(record, "get"):
+        view.update({field: tasks[view["id"]][field] for field in ("duration_s", "model")})
+
+
 def delete_undrains(record):
     record.calls[:] = [call for call in record.calls if call["op"] != "undrain"]
 
@@ -169,6 +175,7 @@ EVENT_DAMAGES = {
 STATUS_DAMAGES = {
     "format.delayed_answer": lambda record: update_rows(select_rows(select_answers(record, "offload"), outcome="placed"), started=False),
     "P3.move_dropped": drop_moves,
+    "P4.unacknowledged_update": lambda record: update_rows(select_answers(record, "get"), duration_s=-1),
     **dict.fromkeys(("P3.placed_without_reservation", "P3.not_started_without_fault", "P3.prepared_move_late"), invent_preparations),
     "P2.run_after_cancelling": cancel_running_tasks,
     "api.reason.overloaded": refuse_only_request,
@@ -219,6 +226,7 @@ SURGE_DAMAGES = {
     "api.unexpected_effect": lambda record: select_events(record, type="refused")[0].update(
         task=select_rows(record.calls, op="dry_run")[0]["task"]),
 }
+UPDATE_DAMAGES = {"P3.update_lost": revert_updates}
 SLOW_LINK_DAMAGES = {"P4.latency_on_slow_link": prolong_slow_links}
 PROCESS_DAMAGES = {
     "P2.process_overlap": lambda record: prolong_processes(record, 0.2),
@@ -229,6 +237,7 @@ PROCESS_DAMAGES = {
     "P2.process_token": lambda record: update_rows(record.reports, fencing_token=10001),
     "process.unrecorded": lambda record: record.reports[0].update(fencing_token=1),
     "process.assignment": lambda record: record.reports[0].update(slots=[99]),
+    "process.outdated_model": lambda record: update_rows(record.reports, model="other"),
     "process.endpoint": lambda record: update_rows(record.reports, port=1),
     "process.checkpoint_lost": lambda record: update_rows(record.reports, checkpoint_count=0),
     "process.checkpoint_altered": lambda record: update_rows(record.reports, is_checkpoint_intact=False),

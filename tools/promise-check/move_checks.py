@@ -55,7 +55,7 @@ def check_move_completion(checker, task, view, usage):
     if not move or move["answer"]["started"]:
         return
     city, runs, is_recall = checker.record.city, checker.executions[task["id"]], move["op"] == "recall"
-    destinations = [task["site"]] if is_recall else [site for site in city.sites if site != find_source(checker, move)]
+    destinations = [task["site"]] if is_recall else [site for site in city.sites if site != find_source(checker, move) or move["op"] == "update"]
     is_complete = any(run.site in destinations and run.start_us >= move["sent_us"] for run in runs)
     # Half the limit leaves room for any measurement margin. In a settled city, only a site over its high watermark sheds.
     has_room = any(sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2 and usage.fits_site(task, site)

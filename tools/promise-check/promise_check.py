@@ -36,7 +36,7 @@ def parse_options():
     live = commands.choices["live"]
     live.add_argument("--faults", choices=PROFILES, default="all")
     live.add_argument("--workload", choices=WORKLOADS, default="requests")
-    live.add_argument("--executor", choices=("simulated", "process"), default="simulated")
+    live.add_argument("--executor", choices=("simulated", "process", "server"), default="simulated")
     live.add_argument("--upgrade-from", type=lambda text: pathlib.Path(text).resolve(), metavar="DIRECTORY",
                       help="start the city with DIRECTORY/bin/edgebid, and replace one node at a time with this build")
     live.add_argument("--stop-timeout-ms", type=int, help="of task processes; default: the node's")
@@ -44,10 +44,12 @@ def parse_options():
                           ("concurrent-faults", 3)):
         live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
     options = parser.parse_args()
-    if options.command == "live" and (options.workload, options.executor) == ("flood", "process"):
+    if options.command == "live" and options.workload == "flood" and options.executor != "simulated":
         parser.error("--workload flood needs --executor simulated: it would start thousands of processes")
-    if options.command == "live" and (options.workload, options.executor) == ("failing", "simulated"):
+    if options.command == "live" and options.workload == "failing" and options.executor != "process":
         parser.error("--workload failing needs --executor process")
+    if options.command == "live" and options.upgrade_from and options.executor == "server":
+        parser.error("--upgrade-from excludes --executor server: earlier releases have no model servers")
     return options
 
 

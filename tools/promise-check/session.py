@@ -11,16 +11,21 @@ import sys
 import threading
 import time
 
+import server
 from city import generate_city
 from cluster import DEFAULT_STOP_TIMEOUT_MS, start_cluster
 from faults import FaultInjector
 from followers import follow_site
 from records import read_clock_us, write_json_lines
-from workloads import WORKLOADS
+from workloads import MODELS, WORKLOADS
 
 WARM_UP_S = 4
 PROBE_PERIOD_S = 0.05
 TOOL_DIRECTORY = pathlib.Path(__file__).resolve().parent
+# The sandbox shows task.py to the server only if the command names it.
+SERVER_SETTINGS = {"command": [sys.executable, "-I", "-S", str(TOOL_DIRECTORY / "server.py"), str(TOOL_DIRECTORY / "task.py")],
+                   "server": {"max_tasks": 50, "weights_mib": 0, "load_time_s": server.LOAD_TIME_S}}
+MODELS_BY_EXECUTOR = {"process": {"*": {}}, "server": dict.fromkeys(MODELS, SERVER_SETTINGS)}
 
 
 def measure_stalls(stopped, path):
@@ -71,13 +76,16 @@ def run_session(options):
     driver_class = WORKLOADS[options.workload]
     city = generate_city(random.Random(options.seed), options.sites, driver_class.has_policies)
     (directory / "city.json").write_text(json.dumps(city))
-    stop_timeout_ms = (options.stop_timeout_ms or DEFAULT_STOP_TIMEOUT_MS) if options.executor == "process" else 0
+    models = MODELS_BY_EXECUTOR.get(options.executor)
+    stop_timeout_ms = (options.stop_timeout_ms or DEFAULT_STOP_TIMEOUT_MS) if models else 0
     with contextlib.ExitStack() as stack:
-        consumer_port, arguments = (stack.enter_context(start_consumer(directory, {"*": {}}, options.stop_timeout_ms))
-                                    if options.executor == "process" else (None, ()))
+        consumer_port, arguments = (stack.enter_context(start_consumer(directory, models, options.stop_timeout_ms))
+                                    if models else (None, ()))
         cluster = stack.enter_context(
             start_cluster(directory / "city.json", directory / "cluster", options.processes_per_site, arguments, options.upgrade_from))
         driver = driver_class(cluster, random.Random(f"load-{options.seed}"), consumer_port)
+        if options.executor == "server":
+            driver.long_behaviors = server.BEHAVIORS
         stack.enter_context(follow_events(cluster, directory))
         injector = FaultInjector(cluster, random.Random(f"faults-{options.seed}"), options.faults)
         stopped = threading.Event()

@@ -19,6 +19,7 @@ from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executi
 from recovery_checks import check_failovers, check_recoveries
 from status_checks import check_statuses
 from task import FINAL_COUNT, MAX_INLINE_BYTES, STATE_SIZES, get_stop_duration_s
+from update_checks import check_updates
 
 ANSWER_KEYS = {"placed": {"started", "site", "machine", "rtt_ms", "round_count"},
                "refused": {"reason", "candidates"}, "unknown": set()}
@@ -74,7 +75,7 @@ class SessionRecord:
         self.summary = json.loads((directory / "session.json").read_text())
         self.calls, self.faults, self.stalls, self.streams = (
             read_json_lines(directory / f"{name}.jsonl") for name in ("calls", "faults", "stalls", "streams"))
-        self.has_processes = self.summary["executor"] == "process"
+        self.has_processes = self.summary["executor"] != "simulated"
         self.reports = read_json_lines(directory / "reports.jsonl") if self.has_processes else []
         self.execution_files = read_directory(directory / "cluster/record/executions")
         self.replica_files = {site: read_directory(directory / "cluster/record/replicas" / site) for site in self.city.machines}
@@ -169,6 +170,7 @@ class SessionChecker:
         check_health(self)
         check_admission(self)
         check_cancels(self)
+        check_updates(self)
         check_failovers(self)
         if record.has_processes:
             check_processes(self, commits)
@@ -202,7 +204,7 @@ class SessionChecker:
 
     def can_prepare(self, task_id):
         """Returns whether a winner can prepare the task while it runs elsewhere, which a one-task command does not allow."""
-        return not self.record.has_processes
+        return self.record.summary["executor"] != "process"
 
     def always_fails(self, task_id):
         return self.get_behavior(task_id) == "crash"
@@ -276,7 +278,8 @@ class SessionChecker:
         record, waits_ms = self.record, []
         for call in record.calls:
             interval = call["sent_us"], call["answered_us"]
-            self.require(call["status"] in (503, None, *list_definite_statuses(call)), "api.status", call)
+            is_unsupported = call["op"] == "update" and call["status"] in (400, 405) and not record.is_upgraded(call["site"], call["sent_us"])
+            self.require(is_unsupported or call["status"] in (503, None, *list_definite_statuses(call)), "api.status", call)
             if "disconnect_after_s" in call and call["status"] is None:
                 continue
             hits = {fault["action"] for fault in record.find_faults(*interval, call["site"])

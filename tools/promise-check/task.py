@@ -59,12 +59,28 @@ def print_report(text):
         pass  # Exiting here would hide a process that outlives its node.
 
 
-def run_task(assignment):
-    consumer_port, behavior = assignment["parameters"].split()
-    task, state = f"{assignment['origin']}/{assignment['task']}", assignment.pop("checkpoint")
+def get_name(assignment):
+    return f"{assignment['origin']}/{assignment['task']}"
+
+
+def restore_state(assignment):
+    """Returns the checkpoint's (count, time_us), and replaces it in assignment with what the consumer records of it."""
+    task, state = get_name(assignment), assignment.pop("checkpoint")
     count, time_us, size = map(int, state.split()[:3]) if state else (0, 0, 0)
     assignment.update(checkpoint_count=count, checkpoint_us=time_us,
                       is_checkpoint_intact=state in ("", encode_state(task, count, time_us, size)))
+    return count, time_us
+
+
+def connect_consumer(assignment):
+    consumer = socket.create_connection(("127.0.0.1", int(assignment["parameters"].split()[0])))
+    consumer.sendall(json.dumps(assignment).encode() + b"\n")
+    return consumer
+
+
+def run_task(assignment):
+    task, behavior = get_name(assignment), assignment["parameters"].split()[1]
+    count, time_us = restore_state(assignment)
     exit_on_broken_slot(assignment["slots"])
     exit_during_outage(behavior)
     time.sleep(LOAD_DURATIONS_S.get(behavior, 0))
@@ -77,8 +93,7 @@ def run_task(assignment):
                 time.sleep(STEP_PERIOD_S)
             sys.exit()
         os.setsid()
-    consumer = socket.create_connection(("127.0.0.1", int(consumer_port)))
-    consumer.sendall(json.dumps(assignment).encode() + b"\n")
+    consumer = connect_consumer(assignment)
     if behavior != "unreported":
         print_report("ready")
     periodic_size, final_size = STATE_SIZES.get(behavior, (0, 0))

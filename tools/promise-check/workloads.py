@@ -15,6 +15,7 @@ from records import read_clock_us
 from surge import SurgeDriver
 
 DISTRICTS = [f"district-{index}" for index in range(3)]
+MODELS = ("detector-s", "chat-8b", "detector-m", "chat-14b")
 WAVE_PERIOD_S = 15
 FLOOD_GAP_S = 2
 FLOOD_REQUEST_COUNT = 2100
@@ -66,6 +67,45 @@ class PolicyDriver(LoadDriver):
         if self.random.random() < 0.04:
             task["machine"] = choose(range(4))
         return task
+
+
+class FleetDriver(LoadDriver):
+    """Changes the models of tasks by PUT. Those tasks never end, since a PUT would then create another."""
+
+    # A model's load follows the last repeated key.
+    settle_s = 20
+
+    def __init__(self, cluster, random, consumer_port):
+        super().__init__(cluster, random, consumer_port)
+        self.permanent_ids, self.placed_submissions = set(), []
+
+    def call_node(self, node, request, delay_s=0):
+        status, answer = super().call_node(node, request, delay_s)
+        if (request["op"], status) == ("submit", 200) and answer["outcome"] == "placed" and request["task"] in self.permanent_ids:
+            self.placed_submissions.append(request)
+        return status, answer
+
+    def _generate_request(self):
+        if self.placed_submissions and self.random.random() < 0.3:
+            return self._generate_change(self.random.choice(self.placed_submissions[-self.random.choice((3, 100)):]))
+        request = super()._generate_request()
+        if request["op"] == "submit" and request["body"]["duration_s"] == 3600 and self.random.random() < 0.4 \
+                and not request["body"].get("parameters", "").endswith("complete"):
+            self.permanent_ids.add(request["task"])
+        return self._generate_request() if request["op"] == "cancel" and request["task"] in self.permanent_ids else request
+
+    def _generate_change(self, submission):
+        """Returns an update of the task, or a move or a read that races its updates."""
+        operation, path = self.random.choice(("update", "update", "offload", "recall", "get", "get")), f"/v1/tasks/{submission['task']}"
+        request = {"op": operation, "site": submission["site"], "task": submission["task"], "phase": "load", "method": "GET", "path": path}
+        if operation == "get":
+            return request
+        request.update(method="POST", path=f"{path}/{operation}", key=self._generate_name("key", request["site"]))
+        if operation == "update":
+            request.update(method="PUT", path=path,
+                           body=submission["body"] | {"model": self.random.choice(MODELS), "duration_s": 3600 + next(self.sequence)})
+        self.keyed_requests.append(request)
+        return request
 
 
 class FailingDriver(LoadDriver):
@@ -170,4 +210,5 @@ async def post_request(node, request):
         writer.close()
 
 
-WORKLOADS = {"requests": LoadDriver, "policy": PolicyDriver, "failing": FailingDriver, "flood": FloodDriver, "surge": SurgeDriver}
+WORKLOADS = {"requests": LoadDriver, "policy": PolicyDriver, "failing": FailingDriver, "flood": FloodDriver, "surge": SurgeDriver,
+             "fleet": FleetDriver}
