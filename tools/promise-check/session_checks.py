@@ -278,8 +278,11 @@ class SessionChecker:
         record, waits_ms = self.record, []
         for call in record.calls:
             interval = call["sent_us"], call["answered_us"]
-            is_unsupported = call["op"] == "update" and call["status"] in (400, 405) and not record.is_upgraded(call["site"], call["sent_us"])
-            self.require(is_unsupported or call["status"] in (503, None, *list_definite_statuses(call)), "api.status", call)
+            # A key keeps its 400 after the upgrade.
+            if call["op"] == "update" and call["status"] in (400, 405, 503) and not record.is_upgraded(
+                    call["site"], (self.calls_by_key[call["key"]][0] if call["status"] == 400 else call)["sent_us"]):
+                continue
+            self.require(call["status"] in (503, None, *list_definite_statuses(call)), "api.status", call)
             if "disconnect_after_s" in call and call["status"] is None:
                 continue
             hits = {fault["action"] for fault in record.find_faults(*interval, call["site"])
@@ -379,7 +382,15 @@ class SessionChecker:
                 is_prepared = any((decision["answer"].get("delay"), decision["answer"].get("site")) == ("preparing", later.site)
                                   and earlier.start_us <= decision["answered_us"] and decision["sent_us"] <= later.start_us
                                   for decision in self.decisions[task_id])
-                self.require(earlier.site == later.site or faults or is_automatic or is_prepared, "P4.unacknowledged_move", earlier, later)
+                self.require(earlier.site == later.site or faults or is_automatic or is_prepared, "P4.unacknowledged_move", earlier, later,
+                             excuse=self._was_renegotiated(earlier, later) and "a refused request had dropped the acknowledged winner")
+
+    def _was_renegotiated(self, earlier, later):
+        events = [event for event in self.events[later.task] if earlier.start_us <= parse_time_us(event) <= later.start_us]
+        aborts = [index for index, event in enumerate(events) if event["type"] == "preparation_aborted" and "later request" in event["detail"]]
+        return aborts and any(event["type"] == "refused" for event in events[aborts[-1]:]) and any(
+            decision["answer"].get("delay") and earlier.start_us <= decision["answered_us"] and decision["sent_us"] <= later.start_us
+            for decision in self.decisions[later.task])
 
     def _check_slow_links(self):
         """Requires that a move which began and ended while its link was slow has a limit that allows it."""
