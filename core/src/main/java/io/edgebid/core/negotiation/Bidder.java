@@ -5,6 +5,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -16,6 +17,7 @@ import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LoadReport;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
@@ -178,6 +180,14 @@ public final class Bidder {
         return true;
     }
 
+    /** A voter of an earlier release cannot apply a log entry with a cause that it does not know. */
+    private MoveCause getStorableCause(Announcement announcement) {
+        return announcement.getCause() == MoveCause.MOVE_CAUSE_UPDATE
+                        && !context.getLedger().hasFormat(Formats.RELEASE_0_4)
+                ? MoveCause.MOVE_CAUSE_UNSPECIFIED
+                : announcement.getCause();
+    }
+
     /** Holds capacity and bids, or returns why it cannot. */
     private @Nullable DeclineReason tryBid(String origin, Announcement announcement) {
         if (Demand.isWorking(announcement.getRunning(), announcement.getCause()) && shedding.isShedding()) {
@@ -197,7 +207,7 @@ public final class Bidder {
                         .assignMachine(context.createReservation(spec, state), machine, announcement)
                         .setOrigin(origin)
                         .setAttemptId(announcement.getAttemptId())
-                        .setCause(announcement.getCause())));
+                        .setCause(getStorableCause(announcement))));
                 models.getDemand().recordRequest(spec);
                 yield null;
             }

@@ -6,6 +6,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -17,6 +18,7 @@ import io.edgebid.core.proto.TaskSpecs;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
@@ -30,8 +32,11 @@ class UpdateTest extends AbstractProtocolTest {
 
     @BeforeEach
     void startTask() {
-        city = CityFixture.builder()
-                .addSite(createSiteWithOneWorker(ORIGIN, 3))
+        startTaskIn(CityFixture.builder());
+    }
+
+    private void startTaskIn(CityFixture.Builder builder) {
+        city = builder.addSite(createSiteWithOneWorker(ORIGIN, 3))
                 .addSite(createSiteWithOneWorker(HOST, 4))
                 .addSite(SPARE, 3, 0)
                 .startCity();
@@ -69,6 +74,16 @@ class UpdateTest extends AbstractProtocolTest {
 
         city.runUntil(() -> getTask().getSite().equals(HOST) && getTask().getReady(), 10_000);
         assertCommittedSlots(0, 4);
+    }
+
+    @Test
+    void hostWithAnOlderVoterDoesNotLogTheCause() {
+        startTaskIn(CityFixture.builder().limitLedgerFormat(HOST, Formats.RELEASE_0_3));
+
+        assertThat(putTask(createTask(TASK).setAcceleratorSlots(4)).getSite()).isEqualTo(HOST);
+
+        assertCommittedSlots(0, 4);
+        assertThat(city.listLedgerLines(HOST)).isNotEmpty().allMatch(line -> line.cause() == Cause.UNSPECIFIED);
     }
 
     @Test
