@@ -592,3 +592,59 @@ From reading the changes.
 | `lacksSlotsToRestart`, `mayBeShedding`, the claims in `DueMoves`, a commitment behind `preparing` | No, stricter |
 | `preparing` for a slow stop, a large state, or a fault at or on the way to the source; a completed task that a cancel saw as `cancelling` | No, needed |
 | `EventTest`, `RegressionTest`, `HandoverFailoverTest`, `LaterFormatTest`, `OverloadTest`, and the tests deleted with their rules | No |
+
+## Tenth check: release 0.4.0
+
+The checker had written none of the product before this check. Prepared moves had no docs yet, so their rules came from the design and the code.
+`--workload fleet` adds `PUT` (`P3.update_lost`, `P4.unacknowledged_update`, `process.outdated_model`), and `--executor server` adds model servers.
+
+### What ran
+
+One shared host of 32 cores, at load averages of up to about 50, with 12 to 25 processes a session. Each session ran once, and the results are
+those of the corrected rules. `X` is `--executor process`, and `S` is `--executor server`.
+
+| Commit | Sessions | Result |
+|---|---|---|
+| 433d21a8 | 3001 to 3008: four with `X`, and upgrades from 0.2.0 and 0.3.0; all 24 cases, `operations` | Passed. Finding 2 in 3005 |
+| Up to 7be6bfd6 | Seed 1, `interface`; `fleet` 3011, 3015 (`X`) and 3017 (`S`); `policy S` with `shutdown`, 3018 | Passed. Two earlier sessions with `S` are void, since `server.py` did not start |
+| 7be6bfd6 | `fleet` during an upgrade from 0.3.0 (3013) and from 0.2.0 (3014, `X`) | Finding 3 in 3013, finding 1 in 3014 |
+| 4b606bb8, with finding 1 fixed | `requests` 4001, `fleet S` 4002, `policy` 4003, `policy X` with `shutdown` 4004, `surge` 4005; `interface`, `operations` | Passed, except for finding 4 in 4004 |
+| The same | `fleet` during an upgrade from 0.3.0 with machine faults and five processes a site (4013), and 3014 again | Passed |
+
+The three new rules detected their damages on the record of 4002. The other damages and `flood` did not run.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| 1. An upgraded leader logged a hold with the cause `update` while its site had an older voter, which withdrew for 30 s. With two such voters, the site would lose its quorum | Fixed: the hold has no cause until the ledger has format 4 |
+| 2. A task lost 11.2 s of work: its origin was down, and its host site was killed just as the origin returned | Now listed as a limit. Only waiting for the host would avoid it |
+| 3. A `PUT` that is then refused drops the winner of an acknowledged update. That update completes, but possibly at another site than its answer named | Open, and a note |
+| 4. A restarted site was not ready after 26 s. It placed tasks after 14 s, but reported `measuring_peers` while another site had no quorum | Open, and not traced. The rule is unchanged |
+
+### Exceptions
+
+| Rule | Change |
+|---|---|
+| `events.change_without_event`, `status.counts` | The exception for a cutover without an event is **removed**, once the origin is upgraded |
+| `preparing` without a fault | **Added** for a ready task that is not a one-task command. It has 9 s more to start |
+| `process.crash_loss`, `P4.unacknowledged_move` | **Added** as notes: findings 2 and 3 |
+| During an upgrade | **Added**: older nodes omit `shortages`, an event's `delay` and the cause `update`. A `PUT` may get 400, 405 or 503 |
+| `policy.cooldown` | An aborted preparation is no move |
+| `api.duration_not_carried` | Counts a simulated task from `ready` |
+| `P2.run_after_cancelling` | Counts from when a fault was applied. The check was wrong: one isolation took 0.6 s to apply |
+
+### Changes to `lab/check`, the random checks and existing tests since 59879384
+
+From reading the changes, up to 4b606bb8 for the checks and 433d21a8 for the tests.
+
+| Change | Weaker than needed? |
+|---|---|
+| `return_overdue` is dropped in every run that can replay envelopes | Yes. Only a replay across that cut needs it |
+| A shed with an unknown outcome excuses `move_dropped` and `source_release_late` | Yes. Any site at which the task ever ran counts, and so does any later request, even after the release was due |
+| `preparing` is allowed for any ready source | Yes. A winner that needs no preparation passes too |
+| Any earlier kill at a host explains the cause `drain` | Yes. The history could tell SIGTERM from SIGKILL |
+| `BiddingTest` lost its case of a revised price | Only if prices are still revised |
+| `SimultaneousOffloadTest`, `HostStatusTest`, `LongStopTest` and `ReconfigurationTest` turn off preparation or evacuation | As strict, but those cases no longer cover the default |
+| `awaitMove` replaces `assertPlaced` | Slightly. It allows 30 s, where an offload has 11 s |
+| A preparing winner in `capacity_leak` and `move_dropped`; guests in `DueMoves`; quorum outages in `CheckpointCheck` | No, needed |

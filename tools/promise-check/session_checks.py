@@ -84,19 +84,23 @@ class SessionRecord:
         for row in self.calls + self.streams:
             qualify_names(row, row["site"])
         if any(fault["upgrade"] for fault in self.faults):
-            self._delete_added_fields()
+            self._normalize_added_fields()
         qualify_names([self.reports, self.execution_files, self.replicas])
         self.logs = {path: path.read_text(errors="replace") for path in directory.glob("cluster/nodes/*/*.log")}
         self.token = (directory / "cluster/api-token").read_text().strip()
         self.ledgers = {site: [min(copies[index], key=lambda line: line["time_us"]) for index in sorted(copies)]
                         for site, copies in self.replicas.items()}
 
-    def _delete_added_fields(self):
-        """Deletes what a node of an older release omits from the same stored answer or event."""
+    def _normalize_added_fields(self):
+        """Deletes what a node of an older release omits from the same stored answer or event, and names the cause that it lacks."""
         delete_field(self.calls + self.streams, "shortages")
         histories = [(call["site"], call["answer"]["events"]) for call in self.calls if (call["op"], call["status"]) == ("history", 200)]
         for site, events in histories + [(stream["site"], stream["lines"]) for stream in self.streams]:
-            delete_field([event for event in events if event["type"] == "placed" and not self.is_upgraded(site, parse_time_us(event))], "delay")
+            for event in events:
+                if "move" in event and not self.is_upgraded(site, parse_time_us(event)):
+                    event.pop("delay", None)
+                    if get_cause(event) == "unspecified":
+                        event["move"]["cause"] = "update"
 
     def get_events(self, site):
         steady = next(stream for stream in self.streams if (stream["site"], stream["name"]) == (site, "steady"))
