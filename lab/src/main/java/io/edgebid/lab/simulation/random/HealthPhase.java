@@ -171,6 +171,7 @@ final class HealthPhase {
     }
 
     private void sendSubmission(String origin, SubmitTask.Builder submission) {
+        reader.recordSubmission(origin, submission.getSpec());
         city.sendRequest(
                 origin,
                 ClientRequest.newBuilder()

@@ -102,6 +102,7 @@ final class OutagePhase {
             String origin = drawElement(random, reader.listSiteIds());
             // The lowest priority claims nothing, which the checker could not know of.
             ClientRequest submission = createSubmission(0, 200, 3_600_000).build();
+            reader.recordSubmission(origin, submission.getSubmit().getSpec());
             city.getEvents()
                     .schedule(random.nextLong(durationNanos), () -> city.sendRequest(origin, submission, _ -> {}));
         }

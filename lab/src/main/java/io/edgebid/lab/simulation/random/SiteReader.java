@@ -1,5 +1,6 @@
 package io.edgebid.lab.simulation.random;
 
+import io.edgebid.api.TaskKind;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
@@ -7,19 +8,30 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ListTasks;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.record.HistoryLine;
+import io.edgebid.lab.record.RequestOutcome;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.simulation.MessageTrace;
 import io.edgebid.lab.simulation.SimulatedCity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** Reads a simulated site's API. Each call advances time until it is answered. */
-record SiteReader(SimulatedCity city) {
+final class SiteReader {
     private static final long POLL_INTERVAL_NANOS = Timing.fromMillis(5000);
+
+    private final SimulatedCity city;
+    private final List<HistoryLine> submissions = new ArrayList<>();
+
+    SiteReader(SimulatedCity city) {
+        this.city = city;
+    }
 
     /** Runs the steps until one returns failures. */
     static List<String> findFirstFailures(List<Supplier<List<String>>> steps) {
@@ -45,8 +57,33 @@ record SiteReader(SimulatedCity city) {
         return failures;
     }
 
+    /** Gives {@link #listSafetyViolations} the model and size of a task that is not in the workload. */
+    void recordSubmission(String origin, TaskSpec spec) {
+        long nowUs = city.getEvents().getNowUs();
+        Submit submit = new Submit(
+                0.0,
+                spec.getId(),
+                origin,
+                TaskKind.CAMERA,
+                spec.getModel(),
+                spec.getAcceleratorSlots(),
+                spec.getMemoryMib(),
+                spec.getUplinkMbps(),
+                spec.getLatencyLimitMs(),
+                spec.getDurationMs() / 1000.0,
+                spec.getPriority(),
+                null,
+                null,
+                null,
+                null);
+        submissions.add(
+                HistoryLine.ofRequest(submit, nowUs, HistoryLine.Answer.of(nowUs, RequestOutcome.UNKNOWN, null)));
+    }
+
     List<String> listSafetyViolations(List<HistoryLine> history) {
-        return Checker.findViolations(city.createRecord(history)).stream()
+        List<HistoryLine> lines = new ArrayList<>(history);
+        lines.addAll(submissions);
+        return Checker.findViolations(city.createRecord(lines)).stream()
                 .filter(violation -> violation.rule().isSafety())
                 .map(Violation::toString)
                 .toList();
@@ -87,6 +124,9 @@ record SiteReader(SimulatedCity city) {
     }
 
     ClientReply callSite(String site, ClientRequest.Builder request) {
+        if (request.hasSubmit()) {
+            recordSubmission(site, request.getSubmit().getSpec());
+        }
         return city.callSite(site, request.build());
     }
 }
