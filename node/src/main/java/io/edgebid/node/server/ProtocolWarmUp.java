@@ -13,6 +13,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.platform.EventLoop;
@@ -42,8 +43,10 @@ final class ProtocolWarmUp implements EventLoop {
             List.of(createSite("warm-up-1", 3, 1), createSite("warm-up-2", 2, 2), createSite("warm-up-3", 1, 1));
 
     private static final int TASKS_PER_ROUND = 3;
-    /** Long enough for a host to renew its site lease. */
+    /** Long enough for a host to renew its site lease, and to load a camera's model. */
     private static final long RUNNING_TIME = Timing.fromMillis(1200);
+
+    private static final long PREFILL_TIME = Timing.fromMillis(300);
 
     private static final long TIMEOUT = Timing.fromMillis(60_000);
 
@@ -75,6 +78,18 @@ final class ProtocolWarmUp implements EventLoop {
         events.advanceTime(RUNNING_TIME);
         sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
         makeRoom(prefix + "room-");
+        // A chat's winner must restore its state first. The camera's must load its model, in place of an earlier round's.
+        offloadReadyTask(createTask(prefix + "chat", 0).setKind(TaskKind.TASK_KIND_CHAT), PREFILL_TIME);
+        offloadReadyTask(createTask(prefix + "cold", 0).setModel(prefix + "model").setMemoryMib(60), RUNNING_TIME);
+    }
+
+    /** Only a ready task's move is prepared. {@code task} becomes ready within {@code startupNanos} at either site. */
+    private void offloadReadyTask(TaskSpec.Builder task, long startupNanos) {
+        sendBatch(1, _ -> ClientRequest.newBuilder().setSubmit(SubmitTask.newBuilder().setSpec(task)));
+        events.advanceTime(startupNanos);
+        sendBatch(1, _ -> ClientRequest.newBuilder().setOffloadTaskId(task.getId()));
+        events.advanceTime(startupNanos);
+        sendBatch(1, _ -> ClientRequest.newBuilder().setCancelTaskId(task.getId()));
     }
 
     /** The second task can run only at the origin, which must first move the other away. */
