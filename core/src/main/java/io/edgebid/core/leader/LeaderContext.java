@@ -50,6 +50,7 @@ public final class LeaderContext {
     private long nowNanos;
     private long runningSinceNanos;
     private long totalSyncNanos;
+    private long nextCommitNanos = Timing.NEVER;
     private long lastId;
 
     public LeaderContext(
@@ -246,6 +247,15 @@ public final class LeaderContext {
 
     public TimerQueue getTimers() {
         return timers;
+    }
+
+    /** Returns the earliest time for the next commit. It is in the future only while slow commits are being paced. */
+    public long getNextCommitNanos() {
+        return nextCommitNanos;
+    }
+
+    public void setNextCommitNanos(long nextCommitNanos) {
+        this.nextCommitNanos = nextCommitNanos;
     }
 
     /** Returns how long this node's log syncs had taken in total, at the end of the latest batch. */

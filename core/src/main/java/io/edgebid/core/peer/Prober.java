@@ -54,6 +54,7 @@ public final class Prober {
     private long neighborsNanos = Timing.NEVER;
     private long burstNanos = Timing.NEVER;
     private long demandNanos = Timing.NEVER;
+    private long tickNanos = Timing.NEVER;
     private int nextIndex;
 
     public Prober(
@@ -79,6 +80,12 @@ public final class Prober {
     }
 
     public void tick() {
+        // Paced commits show a shortage of processor time, and a probe wakes two leaders (journal/commit-path.md).
+        if (context.getAge(context.getNextCommitNanos()) < Timing.TICK_INTERVAL
+                && context.getAge(tickNanos) < Timing.LEADER_CHANGE_TIMEOUT) {
+            return;
+        }
+        tickNanos = context.getNowNanos();
         if (peers.isSurveyRequired()) {
             survey.tick(this::sendProbe);
             search.tick(peer -> sendProbe(peer, true), peer -> !isWatched(peer));
