@@ -57,6 +57,7 @@ final class LogStore {
     private long lastSyncNanos;
     private long averageSyncNanos;
     private long totalSyncNanos;
+    private boolean commitsSlow;
 
     /** A snapshot and the entries after it. */
     record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
@@ -330,8 +331,13 @@ final class LogStore {
         return file != null && rewrite == null && entryBytes > Math.max(minBytes, snapshotBytes);
     }
 
-    boolean isDiskFast() {
-        return append == null && averageSyncNanos < FAST_SYNC_NANOS;
+    void setCommitsSlow(boolean slow) {
+        commitsSlow = slow;
+    }
+
+    /** A follower has nothing to do during a fast sync, and a busy leader would wait longer for another thread. */
+    boolean shouldSyncOnLoop(boolean leader) {
+        return (!leader || commitsSlow) && append == null && averageSyncNanos < FAST_SYNC_NANOS;
     }
 
     boolean isDiskSlow() {

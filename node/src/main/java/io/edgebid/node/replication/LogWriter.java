@@ -29,9 +29,9 @@ final class LogWriter {
         this.store = local.getStore();
     }
 
-    /** Entries that arrive during a sync share the next one. A follower with a fast disk has nothing to do meanwhile. */
+    /** Entries that arrive during a sync share the next one. */
     void startSaving() {
-        if (node.state().leaderState() == null && store.isDiskFast() && acknowledgements.isEmpty()) {
+        if (store.shouldSyncOnLoop(node.state().leaderState() != null) && acknowledgements.isEmpty()) {
             member.saveLog();
         } else {
             member.runIfOpen(

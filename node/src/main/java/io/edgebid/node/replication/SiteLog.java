@@ -131,6 +131,11 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public void setCommitsSlow(boolean slow) {
+        local.getStore().setCommitsSlow(slow);
+    }
+
+    @Override
     public long getTotalSyncNanos() {
         return local.getStore().getTotalSyncNanos();
     }

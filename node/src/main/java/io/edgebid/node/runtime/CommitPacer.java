@@ -29,9 +29,12 @@ final class CommitPacer {
     }
 
     void recordCommit(long nowNanos) {
-        long intervalNanos = Math.min(LATENCIES_PER_INTERVAL * latencyNanos, MAX_INTERVAL);
-        if (intervalNanos >= MIN_INTERVAL) {
-            bucket.recordCost(intervalNanos, nowNanos);
+        if (isPacing()) {
+            bucket.recordCost(Math.min(LATENCIES_PER_INTERVAL * latencyNanos, MAX_INTERVAL), nowNanos);
         }
+    }
+
+    boolean isPacing() {
+        return LATENCIES_PER_INTERVAL * latencyNanos >= MIN_INTERVAL;
     }
 }
