@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Processor time in a burst](burst-cpu.md)
 - [Commits and processor time at a leader](leader-cpu.md)
 - [Less work per placement](placement-cpu.md)
+- [Syncs and the cost of a burst](commit-path.md): syncs beside the event loop, fewer probes and a wider warm-up.
 - [Throughput of one origin](single-origin.md)
 - [A node's CPU time and memory](node-cpu.md)
 - [Memory when idle and under repeated bursts](node-memory.md)

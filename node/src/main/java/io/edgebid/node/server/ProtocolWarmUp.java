@@ -78,14 +78,19 @@ final class ProtocolWarmUp implements EventLoop {
         events.advanceTime(RUNNING_TIME);
         sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
         makeRoom(prefix + "room-");
-        // A chat's winner must restore its state first. The camera's must load its model, in place of an earlier round's.
+        // A chat's winner must restore its state first. The camera's must load its model, in place of an earlier
+        // round's.
         offloadReadyTask(createTask(prefix + "chat", 0).setKind(TaskKind.TASK_KIND_CHAT), PREFILL_TIME);
-        offloadReadyTask(createTask(prefix + "cold", 0).setModel(prefix + "model").setMemoryMib(60), RUNNING_TIME);
+        offloadReadyTask(
+                createTask(prefix + "cold", 0).setModel(prefix + "model").setMemoryMib(60), RUNNING_TIME);
     }
 
     /** Only a ready task's move is prepared. {@code task} becomes ready within {@code startupNanos} at either site. */
     private void offloadReadyTask(TaskSpec.Builder task, long startupNanos) {
-        sendBatch(1, _ -> ClientRequest.newBuilder().setSubmit(SubmitTask.newBuilder().setSpec(task)));
+        sendBatch(
+                1,
+                _ -> ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder().setSpec(task)));
         events.advanceTime(startupNanos);
         sendBatch(1, _ -> ClientRequest.newBuilder().setOffloadTaskId(task.getId()));
         events.advanceTime(startupNanos);

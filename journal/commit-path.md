@@ -1,0 +1,72 @@
+# Syncs beside the event loop, and the cost of a burst
+
+## Problem
+
+A sync blocked the event loop, so a leader's stalled disk delayed entries that both followers had stored. And `herding` must stay under 500 ms at p99,
+but prepared moves and the model cache made it slower than release 0.3.0.
+
+## Roofline
+
+The burst's first 0.56 s take about 13 processor-seconds on 360 processes: 4.3 ms a request, idle cost included. Leaders take 7 to 8 of them, and followers 3 to 4.
+On 32 cores that is 400 ms, so a p99 of 250 ms needs about a third less work. The profile is flat.
+
+## The first burst
+
+This is what `bench` reports. Each row is one run on a quiet machine of 32 cores (AMD EPYC), unless noted.
+
+| Build | Idle time, s | Wait p50; p99, ms | Also |
+|---|---|---|---|
+| 0.3.0 | 0 | 386; 558 | |
+| Prepared moves, the cache, and a leader's syncs on their own thread | 0 | 597; 700 | |
+| The same | 120 | 1,167; 1,658 | 80% placed, 9 violations, camera gap p99 1,318 ms; the driver paused for 130 ms |
+| The same, on a shared machine | 90 | 611; 958 | Camera gap p99 630 ms |
+| Also the new warm-up, all syncs on the loop, fewer probes, and the three rejected changes marked * | 70 | 487; 640 | 29 to 40% of the cores idle or waiting for I/O |
+
+**The warm-up** never moved a ready task, so a node compiled 48 methods in the burst, mostly of preparations. It now moves a chat and a camera with a cold model.
+A node then compiled 4, but in a city of 6 sites with no chat offload. At full size the compiler took 1.0 processor-seconds instead of 1.5.
+
+**The idle cores are unexplained.** Later bursts of that run had 11 to 26%. We suspect the disk that all nodes share. The final build's first burst was not measured here.
+
+## Each change by itself
+
+One city ran a temporary build with switches, and repeated the burst every 6 s in random order. Its code is warm, so these waits are lower than a benchmark's.
+Each column is one machine, and each cell the p99 of every burst in ms.
+
+| Variant | First city | Second city, with fewer probes unless noted |
+|---|---|---|
+| A leader's syncs on their own thread; all probes | 657, 509, 550 | 541, 664, 540, 565 |
+| **Fewer probes while commits are paced** | | 447, 682, 487, 413 |
+| * That, and no requests for load reports in a burst | 398, 430, 509 | 437, 442, 543, 482 |
+| **Syncs on the loop** | 489, 512, 582 | 367, 396, 396, 403 |
+| * Requests wait for the next paced commit | 554, 497, 647 | |
+| * Commits up to 45 ms apart | 691, 528, 439 | |
+| Those two, and fast syncs on the loop | | 385, 430, 401, 342 |
+| All three marked * | | 636, 608, 421, 350 |
+| All three, and syncs on the loop | | 412, 358, 472, 408 |
+| Requests examined every 25 ms | 609, 533, 540 | |
+| A bidder shared across batches, for half of its room | 666, 666, 628 | |
+| One follower gets entries 30 ms late | 476, 597, 536 | |
+| The largest origins' leaders at niceness -5 | 686, 606, 536 | |
+
+Longer batches saved a tenth of the processor time but no wait beyond the noise. Sharing bidders raised second rounds from 8 to 20%.
+
+## Decision
+
+A leader syncs on another thread, unless its commits are paced although its syncs average under 10 ms. Processor time is then short, and two more wake-ups
+cost more than the sync. The experiment synced on the loop from a burst's first commit, and this rule only once commits are slow; that difference was not measured.
+A follower syncs on the loop while its disk is that fast. So a sudden stall of a fast disk still blocks a follower or a busy leader once.
+
+A follower acknowledges an entry, and a leader counts its own copy, only once it is durable. Withheld acknowledgements end with their term.
+Full collections and the installation of a snapshot still block the loop ([stalls](stalls.md)).
+
+## Past saturation
+
+Nine cities of `--shape sustained --sites 12` ran side by side, each on 3 cores, with no idle time and a leader's syncs on their own thread. They shared one disk.
+
+| Offered per second | 1,000 | 1,500 | 2,000 | 3,000 | 6,000 |
+|---|---|---|---|---|---|
+| Placed per second | 449 | 475 | 446 | 511; 482 | No report within 170 s |
+| Late answers | 103 | 2,922 | 7,795 | 12,703; 17,228 | |
+
+Each finished run also answered 126 to 338 tasks as not started, and none lost a lease. Even the lowest rate failed, and the cause was not traced.
+Cold models may fill these cities, since a task's running time now starts at its readiness.
