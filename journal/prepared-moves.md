@@ -61,3 +61,9 @@ Bold values miss their target.
 
 In twelve shapes the p99 gap is at most 39 ms; two of them have no offloads. In four it is about 75 s, and in one 317 ms. Each of those five has forced cutovers.
 A preparation cannot hide a load that is longer than its deadline, so such a task needs a warm winner or a higher `max_preparation_s`.
+
+## Open faults
+
+- **Forwarding uplink is not reserved during a preparation** (seed 2057). If it is gone at the cutover, the task resumes at its source and the acknowledged move waits for uplink.
+- **Lowering a machine's slots under a committed winner** makes its start fail twice (seeds 536 and 766).
+- **An offload that replaces a drain's preparation is refused** if that winner had the only room, which it has not yet released.

@@ -20,9 +20,6 @@ final class FailedWinners {
     /** As for a failed execution. */
     private static final long PENALTY_DURATION = Timing.fromMillis(Uptime.STABLE_DURATION_MS);
 
-    /** Each further failure doubles it, up to half of the penalty. The first is retried at once. */
-    private static final long MIN_RETRY_DELAY = Timing.fromMillis(500);
-
     private record Penalty(FailureHistory failures, long failureNanos, long retryDelayNanos) {}
 
     private static final Penalty NONE = new Penalty(FailureHistory.getDefaultInstance(), Timing.NEVER, 0);
@@ -43,9 +40,10 @@ final class FailedWinners {
                         .setSite(winner.getSite())
                         .setMachine(winner.getMachine())
                         .build());
+        // The first failure is retried at once. Each further one doubles the delay, up to half of the penalty.
         long delayNanos = previous.equals(NONE)
                 ? 0
-                : Math.clamp(2 * previous.retryDelayNanos(), MIN_RETRY_DELAY, PENALTY_DURATION / 2);
+                : Math.clamp(2 * previous.retryDelayNanos(), Timing.MOVE_RETRY_INTERVAL, PENALTY_DURATION / 2);
         Penalty penalty = new Penalty(failures.build(), context.getNowNanos(), delayNanos);
         penaltiesByTaskId.put(taskId, penalty);
         context.schedule(PENALTY_DURATION, () -> penaltiesByTaskId.remove(taskId, penalty));

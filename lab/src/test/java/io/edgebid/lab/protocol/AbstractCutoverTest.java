@@ -23,6 +23,9 @@ abstract class AbstractCutoverTest extends AbstractCheckpointTest {
     /** Of {@link #createCamera}. */
     static final double CAMERA_LOAD_MILLIS = 3000;
 
+    /** The default deadline of 9 s, on a clock that is 1% fast. */
+    static final double MIN_CUTOVER_MILLIS = 9000 / 1.01;
+
     /** One way over a link, and a commit at each end. */
     static final double MAX_GAP_MILLIS = 20;
 

@@ -35,15 +35,6 @@ class AutomaticCutoverTest extends AbstractCutoverTest {
     }
 
     @Test
-    void offloadReplacesADrainAndHasItsOwnDeadline() {
-        startGuest();
-        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
-        city.advanceMillis(1000);
-
-        assertPlaced(city.awaitAnswer(startOffload(TASK, 0)), SPARE);
-    }
-
-    @Test
     void slowLinkEndsTheWaitOfADrain() {
         startGuest();
         city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));

@@ -79,7 +79,7 @@ class CutoverFaultTest extends AbstractCutoverTest {
         city.getLeader(ORIGIN).cutPower();
         city.advanceMillis(5000);
 
-        assertThat(getFirstStopMillis() - startMillis).isBetween(9000.0, 9200.0);
+        assertThat(getFirstStopMillis() - startMillis).isBetween(MIN_CUTOVER_MILLIS, 9200.0);
     }
 
     @Test
@@ -92,7 +92,7 @@ class CutoverFaultTest extends AbstractCutoverTest {
         city.partitionSites(winner);
         city.advanceMillis(8000);
 
-        assertThat(getFirstStopMillis() - startMillis).isBetween(9000.0, 9200.0);
+        assertThat(getFirstStopMillis() - startMillis).isBetween(MIN_CUTOVER_MILLIS, 9200.0);
         assertExecutionSites(TASK, ORIGIN, getOtherSite(winner));
     }
 
@@ -143,6 +143,8 @@ class CutoverFaultTest extends AbstractCutoverTest {
     void taskWhoseSourceDiesStartsAtTheWinnerThatWasPreparing() {
         startReadyTask(createCamera(), HOST);
         city.offloadTask(ORIGIN, TASK);
+        // The load must end before the lease of the source does.
+        city.advanceMillis(1000);
 
         city.getNode(ORIGIN, WORKER).cutPower();
         city.advanceMillis(4000);

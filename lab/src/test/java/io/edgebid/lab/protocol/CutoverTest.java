@@ -72,7 +72,7 @@ class CutoverTest extends AbstractCutoverTest {
         city.offloadTask(ORIGIN, TASK);
         city.advanceMillis(9300);
 
-        assertThat(getFirstStopMillis() - startMillis).isBetween(9000.0, 9200.0);
+        assertThat(getFirstStopMillis() - startMillis).isBetween(MIN_CUTOVER_MILLIS, 9200.0);
         assertCommittedTaskCount(ORIGIN, 0);
         assertThat(describeMoveEvents()).contains("CUTOVER host forced");
         // The load goes on, so the wait was not in vain.

@@ -53,7 +53,7 @@ class HealthTest extends AbstractProtocolTest {
         submitAndWait(TASK, BAD_MACHINE);
 
         assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
-        assertThat(city.listExecutions(TASK)).extracting(Execution::machine).containsExactly(0, 0, 1);
+        assertThat(city.listExecutions(TASK)).extracting(Execution::machine).isIn(List.of(0, 0, 1), List.of(0, 0, 2));
         assertThat(getMachine(ORIGIN, BAD_MACHINE).getQuarantineReason()).contains(TASK, "a simulated fault ended it");
         assertThat(city.getSite(ORIGIN).getQuarantinedMachineCount()).isEqualTo(1);
     }

@@ -164,15 +164,13 @@ class MoveTraceTest extends AbstractCutoverTest {
         assertTrace("""
                 host > origin: status suspended, epoch 0, failed
                 origin > host: release
-                host: release capacity
-                origin > host: announcement
                 origin > spare: announcement
                 spare: hold capacity
-                host > origin: decline
                 spare > origin: bid, accepted
                 origin > spare: prepare revision 1
                 spare: commit capacity
                 spare > origin: status suspended, epoch 0
+                host: release capacity
                 spare > origin: status suspended, epoch 0, prepared revision 1
                 origin: stop execution
                 origin > spare: confirm epoch 2
