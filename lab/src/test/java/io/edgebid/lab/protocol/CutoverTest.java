@@ -76,7 +76,8 @@ class CutoverTest extends AbstractCutoverTest {
         assertCommittedTaskCount(ORIGIN, 0);
         assertThat(describeMoveEvents()).contains("CUTOVER host forced");
         // The load goes on, so the wait was not in vain.
-        assertThat(awaitGapMillis(1, 9000)).isBetween(7000.0, 8000.0);
+        double readyMillis = getFirstStopMillis() + awaitGapMillis(1, 9000);
+        assertThat(readyMillis - startMillis).isBetween(16_000.0, 17_000.0);
     }
 
     @ParameterizedTest
