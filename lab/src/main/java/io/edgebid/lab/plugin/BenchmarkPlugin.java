@@ -24,7 +24,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Implements the keys {@code emulation}, {@code record_directory} and {@code negotiation.addressing} of a node's configuration. */
+/**
+ * Implements the keys {@code emulation}, {@code record_directory} and {@code negotiation.addressing} of a node's configuration.
+ *
+ * <p>The nodes of an emulated city delay each received frame by half of the round trip and jitter. With {@code
+ * shared_clock}, which needs all nodes on one host, the delay counts from the send time. {@code POST /v1/emulation}
+ * takes the whole set of {@link LinkFaults}, and applies it to all nodes of that host. {@code POST /v1/clock} and
+ * {@code POST /v1/connections} each take a body shaped like their answer, and ignore its values.
+ */
 public final class BenchmarkPlugin implements NodePlugin {
     private final ResolvedConfig config;
     private final NodeId id;

@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code run.json}.
  *
+ * <p>A quorum outage counts only if two processes of the site were down or cut off in the 5 s up to its start, or one
+ * process and the quorum itself. It ends at most 5 s after the last repair of the site.
+ *
+ * <p>A redeclaration has the new capacity of a site, and when each node loaded it. Until 2 s after its last node did
+ * so, not counting quorum outages, an admission must fit either capacity. Afterwards a task may keep what it has, but
+ * no change may add to an excess.
+ *
  * @param clockErrorUs the bound on the difference between any two hosts' clocks; 0 on one host
  * @param endUs when the run ended, before any node was stopped; null for 10 s after the last event
  * @param settledUs 10 s after the last event, if the run then waited for its tasks to become ready

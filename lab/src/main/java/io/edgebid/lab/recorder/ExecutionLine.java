@@ -6,6 +6,10 @@ import org.jspecify.annotations.Nullable;
  * One line of an execution file. A step has only its time. The other events of an execution have {@code task} and
  * {@code origin}; a start adds its location and token, and a stop its {@code reason}. The events of a model have {@code
  * site}, {@code machine}, {@code model} and {@code memoryMib}.
+ *
+ * <p>A step is written at least every 200 ms in which all started tasks worked. A preparation is not an execution, and
+ * a one-task command has no model events. A process that fails stops with the reason {@code shutdown}, and what it does
+ * while its node is paused is not recorded.
  */
 public record ExecutionLine(
         long timeUs,

@@ -34,7 +34,20 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Resolves each fault to the processes that it hits, and applies it. */
+/**
+ * Resolves each fault to the processes that it hits, and applies it.
+ *
+ * <p>The faults of one site are applied in order, as are those of links. None delays a request.
+ *
+ * <ul>
+ *   <li>{@code "leader"} during an election waits up to 1 s for a leader, and then selects a running voter.
+ *   <li>{@code "leader"} in a resume or restart is the process most recently selected as the leader, preferably one
+ *       that is still paused or dead.
+ *   <li>A kill, pause or resume of a process in an unsuitable state has no effect, and the history line omits its
+ *       machines.
+ *   <li>A restart starts the selected processes that are dead. If none is, it kills them first.
+ * </ul>
+ */
 final class FaultInjector {
     /** How long a fault waits for an election before it hits a running voter instead of the leader. */
     private static final long ELECTION_TIMEOUT_US = 1_000_000;

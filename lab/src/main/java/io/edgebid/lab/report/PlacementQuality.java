@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The run's placements beside a central scheduler's.
  *
+ * <p>A site is shedding if the workload has an offload or shed for it. It is within a latency limit if its round trip
+ * with all of its jitter is. The reference and the bound keep to {@code allowed_districts}, ignore site policies and
+ * drains, and move no task unless asked to.
+ *
+ * <p>The bound is that of a scheduler that knows all requests in advance. Tasks are divisible, the machines of a site
+ * are pooled, and tasks that end before the last request take no capacity. The linear program is abandoned past 200,000
+ * variables or 10 s. For avoidable refusals, held capacity counts as room and faults are ignored.
+ *
  * @param countedCount placements, less offloads to a site that is itself shedding
  * @param lpBound null if the linear program is too large
  * @param avoidableRefusalCount refusals during which a non-shedding site within the limit had room throughout

@@ -10,10 +10,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The content of {@code report.json}; docs/run-record.md defines each key.
+ * The content of {@code report.json}; docs/run-record.md defines the main keys.
+ *
+ * <p>Counts cover timed submissions and offloads. Each task that a shed asked for but did not choose is a refusal with
+ * the reason {@code shed_shortfall}.
  *
  * @param waitOverTwoRoundTripsMs the wait of a remote placement, less two mean round trips to the winner
  * @param requestsByRoundCount how many answers took each number of rounds
+ * @param backgroundMessagesPerSitePerSecond probes, load reports and lease renewals
+ * @param cityRttMs the mean round trip of each connected pair of sites
+ * @param holdsPerPlacement holds until the run ends, over all placements
+ * @param holdsPerRemotePlacement the same holds, over the placements away from the origin
+ * @param refusalGroups refusals by reason, priority and latency limit, with their origins and why their candidates
+ *     declined
  */
 public record Report(
         int requestCount,

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's durable replication state. Terms and votes are not part of it: they belong to an incarnation, and no
  * incarnation outlives its process.
+ *
+ * <p>The file {@code log} holds {@code LogFileRecord}s: the position and membership of the snapshot, its chunks, and
+ * then one record of entries per sync. The file {@code group} holds one {@code GroupFileRecord}: the latest fence and
+ * commit point.
  */
 final class LogStore {
     private static final String LOG_FILE = "log";

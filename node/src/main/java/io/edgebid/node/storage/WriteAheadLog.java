@@ -13,7 +13,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
-/** A file of checksummed records that is replaced atomically and then appended to. See docs/replication.md. */
+/**
+ * A file of checksummed records that is replaced atomically and then appended to.
+ *
+ * <p>Header fields are 32 bits, big-endian, and checksums are CRC-32C. The file header has {@code EBWL}, the version,
+ * the count of initial records and the checksum of those 12 bytes. A record has its length including its header, the
+ * checksum of its payload, the checksum of those 8 bytes XOR the file offset, and the payload.
+ *
+ * <p>A new file is synced as {@code NAME.tmp} and renamed. An append is one write and one {@code fdatasync} into zeroed
+ * space. An invalid record is a torn write, and is dropped, only if it was appended, no record follows it, and it is
+ * cut short, ends in a zero byte or has a zeroed sector. Anything else is corruption.
+ */
 public final class WriteAheadLog implements AutoCloseable {
     private static final int MAGIC = 0x4542574c; // "EBWL"
     /** Has the layout of version 1. A release that reads only that one would misread the ledger, and now refuses it. */

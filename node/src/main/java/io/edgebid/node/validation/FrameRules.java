@@ -34,6 +34,18 @@ import java.util.Set;
 /**
  * What a frame may contain. A key matches every field whose full name, such as {@code edgebid.Bid.machine}, ends with
  * it, and the longest matching key applies. A test fails for a text, list or enum that has no rule here.
+ *
+ * <p>A release that speaks {@code edgebid/2} must keep to these rules:
+ *
+ * <ul>
+ *   <li>Never reuse or retype a field number, or change the unit or meaning of a field or an enum value.
+ *   <li>Put what a site must honor into {@code TaskSpec} or the request, and set it only when it is used. Put what it
+ *       may ignore anywhere else.
+ *   <li>Assign a task that needs a new field or kind only to a worker whose report offers it. An older worker ignores
+ *       the field, and drops a start with an unknown kind.
+ *   <li>Express a new phase as a known one plus a new field. Do not wait for the reply to a new message.
+ *   <li>Raise a limit in two releases: first here, then in the sender.
+ * </ul>
  */
 final class FrameRules {
     /** Inclusive. A value above a {@code saturating} range becomes its maximum, since the receiver counts on from it. */
