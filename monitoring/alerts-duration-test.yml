@@ -70,7 +70,7 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {site: a, severity: critical}
-            exp_annotations: {summary: "Site a has no leader, so it places and runs nothing."}
+            exp_annotations: {summary: "Site a has no leader, so it places nothing."}
 
   - name: a ledger stays behind what it had committed
     interval: 1m

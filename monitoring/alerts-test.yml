@@ -105,9 +105,9 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {site: a, severity: critical}
-            exp_annotations: {summary: "Site a has no leader, so it places and runs nothing."}
+            exp_annotations: {summary: "Site a has no leader, so it places nothing."}
           - exp_labels: {site: c, severity: critical}
-            exp_annotations: {summary: "Site c has no leader, so it places and runs nothing."}
+            exp_annotations: {summary: "Site c has no leader, so it places nothing."}
 
   - interval: 1m
     input_series:

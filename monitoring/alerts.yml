@@ -98,7 +98,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Site {{ $labels.site }} has no leader, so it places and runs nothing."
+          summary: "Site {{ $labels.site }} has no leader, so it places nothing."
 
       - alert: EdgebidFaultToleranceLost
         expr: max by (site) (edgebid:site:last{name="edgebid_site_failure_tolerance"}) < 1

@@ -31,7 +31,7 @@ public record PlacementAnswer(
     /** The origin completes the move when the fault ends, at {@code site} or at another. */
     public static final String DELAY_FAULT = "fault";
 
-    /** {@code site} has committed the capacity. The task is still stopping at its source, or its checkpoint travelling. */
+    /** {@code site} has committed the capacity. The task still runs or stops at its source, or its checkpoint is in transit. */
     public static final String DELAY_PREPARING = "preparing";
 
     /**

@@ -67,11 +67,11 @@ final class SiteMetrics {
                         : site.getDrainState().getMachinesCount());
         addCount(
                 "quarantined_machines",
-                "Machines that take no tasks, since executions fail on them.",
+                "Machines that are chosen last, since executions fail on them.",
                 SiteView::getQuarantinedMachineCount);
         addCount(
                 "quarantined_slots",
-                "Accelerator slots that take no tasks, since executions fail on them.",
+                "Accelerator slots that are chosen last, since executions fail on them.",
                 SiteView::getQuarantinedSlotCount);
         addCount(
                 "failure_tolerance",
@@ -79,7 +79,7 @@ final class SiteMetrics {
                 SiteView::getFailureTolerance);
         addGauge(
                 "shedding",
-                "1 while the site sheds tasks, and so does not bid.",
+                "1 while the site sheds tasks, and so declines running tasks of other sites.",
                 site -> site.view().getShedding() ? 1 : 0);
         addGauges(
                 "warm_room_tasks",
