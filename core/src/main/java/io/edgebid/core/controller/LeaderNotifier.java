@@ -28,7 +28,7 @@ final class LeaderNotifier {
         this.components = components;
         this.nodes = context.getSite().listNodes();
         this.ready = ready;
-        boolean firstStart = nodes.stream().allMatch(node -> context.getLedger().findWorker(node) == null);
+        boolean firstStart = context.getLedger().getTerm() == 1;
         this.silentPeerTimeout = firstStart ? FIRST_START_TIMEOUT : Timing.OUTAGE_TIMEOUT;
     }
 

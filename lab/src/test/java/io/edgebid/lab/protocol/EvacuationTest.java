@@ -59,6 +59,19 @@ class EvacuationTest extends AbstractRelocationTest {
     }
 
     @Test
+    void siteThatWasShutDownWaitsOnlyBrieflyForASilentPeer() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(HOST, 3, 4).addLink(ORIGIN, HOST, 30));
+        List<SimulatedNode> nodes = city.listNodes(ORIGIN);
+        nodes.forEach(SimulatedNode::shutDown);
+        city.runUntil(() -> nodes.stream().noneMatch(SimulatedNode::isAlive), 5000);
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+
+        nodes.forEach(node -> node.restart(DiskState.INTACT));
+
+        city.runUntil(() -> nodes.stream().allMatch(node -> node.getStatus().ready()), 5000);
+    }
+
+    @Test
     void failoverDoesNotEndTheEvacuation() {
         startReadyTask(CityFixture.builder().addSite(createSiteWithWorkers(ORIGIN, 2)), createSlowChat());
         city.getNode(ORIGIN, WORKER).shutDown();
