@@ -47,6 +47,10 @@ public record Inventory(
 
     private static final Map<String, Double> DEFAULT_POLICY = Map.of("high_watermark", 0.9);
 
+    /** As an absent key, an empty one of these would silently lift a restriction or describe other machines. */
+    private static final Set<String> NON_NULL_KEYS =
+            Set.of("served_origins", "origin_fractions", "devices", "count", "type", "machine_type");
+
     public Inventory {
         checkPattern("user", user, "[A-Za-z_][\\w-]{0,30}", "a user name");
         checkDirectory("install_directory", installDirectory);
@@ -87,6 +91,7 @@ public record Inventory(
 
     public static Inventory read(Path file) {
         Inventory inventory = VersionedFiles.read(file, Inventory.class, VERSION);
+        VersionedFiles.rejectNullValues(file, NON_NULL_KEYS::contains);
         VersionedFiles.validateContent(file, inventory::checkExecution);
         return inventory;
     }

@@ -130,6 +130,7 @@ class InventoryTest {
             simulate_tasks: true | 'process_executor: {models: {m: {command: [x], server: {max_tasks: 1}}}}' | 18 | weights_mib: required key is missing
             simulate_tasks: true | 'process_executor: {models: {m: {command: ["{slots}"], server: {max_tasks: 1, weights_mib: 1}}}}' | 18 | a server has no {slots}
             simulate_tasks: true | 'process_executor: {models: {"*": {command: [x], server: {max_tasks: 1, weights_mib: 1}}}}' | 18 | the model * cannot have a server
+            low_watermark: 0.6 | 'served_origins: ' | 16 | served_origins: has no value
             mark: 0.6    | mark: 0.95          | 16 | low_watermark must be from 0 to 0.9
             """)
     void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {

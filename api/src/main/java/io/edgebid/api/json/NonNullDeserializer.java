@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** For an optional key that turns something on. Written without a value, it is an error and does not silently mean off. */
 public final class NonNullDeserializer extends JsonDeserializer<Object> implements ContextualDeserializer {
+    static final String MESSAGE = "has no value; give it one or remove the key";
+
     private final JavaType type;
 
     public NonNullDeserializer() {
@@ -35,7 +37,7 @@ public final class NonNullDeserializer extends JsonDeserializer<Object> implemen
 
     @Override
     public Object getNullValue(DeserializationContext context) throws JsonMappingException {
-        throw JsonMappingException.from(context, "has no value; give it one or remove the key");
+        throw JsonMappingException.from(context, MESSAGE);
     }
 
     @Override

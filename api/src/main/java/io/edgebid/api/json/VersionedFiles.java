@@ -1,5 +1,7 @@
 package io.edgebid.api.json;
 
+import com.fasterxml.jackson.core.JsonToken;
+import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -52,6 +54,23 @@ public final class VersionedFiles {
             } catch (IOException e) {
                 throw new InvalidInputException(file + ": " + invalid.getMessage(), e);
             }
+        }
+    }
+
+    /** Rejects a null value of each key that {@code keyFilter} accepts, which {@link #read} takes for an absent key. */
+    public static void rejectNullValues(Path file, Predicate<String> keyFilter) {
+        try (InputStream input = Files.newInputStream(file);
+                JsonParser parser = createParser(file, input)) {
+            while (parser.nextToken() != null) {
+                String key = parser.currentName();
+                if (parser.hasToken(JsonToken.VALUE_NULL) && key != null && keyFilter.test(key)) {
+                    throw new InvalidInputException(file + ", line "
+                            + parser.currentTokenLocation().getLineNr() + ": " + key + ": "
+                            + NonNullDeserializer.MESSAGE);
+                }
+            }
+        } catch (IOException e) {
+            throw new InvalidInputException(file + ": " + ErrorMessages.describeReadFailure(e), e);
         }
     }
 

@@ -42,6 +42,10 @@ final class YamlParsers {
                             "a number must have no leading zero, which means octal in YAML, got " + getText()
                                     + "; quote it if it is text");
                 }
+                // Pasted from a web page, the whole document would be one string.
+                if (token == JsonToken.VALUE_STRING && getParsingContext().inRoot() && getText().contains(":\u00A0")) {
+                    throw new JsonParseException(this, "a key's colon needs a space after it, got a no-break space");
+                }
                 return token;
             }
         };

@@ -1,5 +1,6 @@
 package io.edgebid.cli.site;
 
+import java.text.Normalizer;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -56,17 +57,40 @@ record FleetFile(int version, @Nullable Entry defaults, List<Entry> tasks) {
     static Map<String, Map<String, TaskSubmission>> readTasks(
             Path path, @Nullable Set<String> siteIds, @Nullable String defaultSite) {
         FleetFile file = VersionedFiles.read(path, FleetFile.class, VERSION);
+        // An empty key could mean the default or no value, and would silently change a running task.
+        VersionedFiles.rejectNullValues(path, key -> !key.equals("defaults"));
         Map<String, Map<String, TaskSubmission>> tasksBySite = new TreeMap<>();
         VersionedFiles.validateContent(path, () -> {
             for (int index = 0; index < file.tasks.size(); index++) {
                 try {
                     file.addTask(file.tasks.get(index), siteIds, defaultSite, tasksBySite);
                 } catch (IllegalArgumentException e) {
-                    throw new IllegalArgumentException("tasks[" + index + "]: " + e.getMessage(), e);
+                    String message = String.valueOf(e.getMessage());
+                    String key = message.split("\\W", 2)[0];
+                    String owner = file.isInherited(file.tasks.get(index), key) ? "defaults" : "tasks[" + index + "]";
+                    throw new IllegalArgumentException(owner + ": " + message, e);
                 }
             }
         });
         return tasksBySite;
+    }
+
+    private boolean isInherited(Entry entry, String key) {
+        return defaults != null
+                && Json.mergeObjects(defaults, Map.of()).has(key)
+                && !Json.mergeObjects(entry, Map.of()).has(key);
+    }
+
+    /** An id that only looks like a running task's would create a second task, and {@code --prune} would cancel the first. */
+    private static void checkIdSpelling(String id) {
+        if (!Normalizer.isNormalized(id, Normalizer.Form.NFC)) {
+            throw new IllegalArgumentException(
+                    "id must have composed accents (Unicode NFC), so type it again, got " + Json.toText(id));
+        }
+        if (id.matches("(?s)[\\p{Z}\\p{Cf}].*|.*[\\p{Z}\\p{Cf}]")) {
+            throw new IllegalArgumentException(
+                    "id must not start or end with a space or an invisible character, got " + Json.toText(id));
+        }
     }
 
     private void addTask(
@@ -84,6 +108,7 @@ record FleetFile(int version, @Nullable Entry defaults, List<Entry> tasks) {
         }
         TaskSubmission task = Json.extractObject(keys, TaskSubmission.class);
         String id = TaskIds.checkNewId("id", task.id());
+        checkIdSpelling(id);
         if (tasksBySite.computeIfAbsent(site, _ -> new LinkedHashMap<>()).put(id, task) != null) {
             throw new IllegalArgumentException("id " + Json.toText(id) + " is used twice at site " + site);
         }

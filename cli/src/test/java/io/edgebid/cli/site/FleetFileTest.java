@@ -1,0 +1,67 @@
+package io.edgebid.cli.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.edgebid.api.TaskSubmission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FleetFileTest {
+    private static final String TEXT = """
+            version: 1
+            defaults:
+              site: harbor
+              kind: camera
+              model: detector
+              accelerator_slots: 1
+              memory_mib: 256
+              uplink_mbps: 4
+              latency_limit_ms: 100
+            tasks:
+              - id: café
+                allowed_districts: [docks]
+                priority: 3
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void fileFromAnotherEditorGivesTheSameTasks() throws IOException {
+        String text = "\uFEFF" + TEXT.replace("camera", "Camera").replace("256", "256.0").replace("\n", "\r\n\r\n");
+
+        assertThat(readTasks(text)).isEqualTo(readTasks(TEXT));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            café        | cafe\u0301   | 11 | composed accents
+            café        | 'café\u00A0' | 11 | invisible character
+            café        | '\u200Bcafé' | 11 | invisible character
+            [docks]     | ''           | 12 | allowed_districts: has no value
+            harbor      | Harbor       | 3  | defaults: site must be a site of the city
+            256         | -1           | 7  | defaults: memory_mib must be from 0
+            priority: 3 | priority: 10 | 13 | tasks[0]: priority must be from 0
+            """)
+    void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {
+        assertThatThrownBy(() -> readTasks(TEXT.replace(original, replacement)))
+                .hasMessageContainingAll("fleet.yaml, line " + expectedLine + ": ", expectedCause);
+    }
+
+    @Test
+    void namesANoBreakSpaceAfterAKey() {
+        assertThatThrownBy(() -> readTasks("version:\u00A01\ntasks:\u00A0[]\n")).hasMessageContaining("no-break space");
+    }
+
+    private Map<String, Map<String, TaskSubmission>> readTasks(String text) throws IOException {
+        return FleetFile.readTasks(Files.writeString(directory.resolve("fleet.yaml"), text), Set.of("harbor"), null);
+    }
+}
