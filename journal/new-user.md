@@ -60,3 +60,19 @@ were two changed site ids, `HARBOR` and `harbor.`, which are valid and taken as 
   site declined were meanwhile refused as `site_unreachable` instead of `no_capacity`.
 - With several hosts' directories on one machine and the same ports, `cluster start` takes another host's node for its
   own and reports success, although its nodes could not bind. Fixed later: it now checks the process id.
+
+## Release 0.4.0: saved files, and an upgrade from 0.1.0
+
+We read 218 variants of a fleet file, an inventory, a node's configuration and a directory file, as other editors and people save them, and 30 mistakes of our own.
+
+| Input | Before | Now |
+|---|---|---|
+| A fleet's id with decomposed accents, or a no-break space at its end | `--prune` cancelled the task and created one that looked the same | An error. Normalizing would miss a task that the API created with that spelling |
+| An empty `allowed_districts:`, `duration_s:` or `model:` in a fleet | The running task was changed to the default | An error |
+| An empty `served_origins:`, `count:` or `type:` in an inventory | Every origin served; one machine; the site's type | An error. Keys of earlier releases stay lenient, since their files must open |
+| An invalid value in a fleet's `defaults` | Reported at the first task's line | At its own |
+| A no-break space after `version:` | "must be an object" | Names the space |
+
+An installed city of 0.1.0 (nine nodes, seven process tasks, one hosted elsewhere, one with the id `zone/8`) then went straight to 0.4.0 by the changelog, which
+had not said that it can. Tasks, ended tasks, histories, a drain and an idempotency key were kept, and fencing tokens rose. Five of six counters repeated their last
+8 or 9 frames (under 1 s): nodes of 0.1.0 that stop together do not store the last checkpoints.

@@ -1,9 +1,8 @@
 package io.edgebid.api.json;
 
-import com.fasterxml.jackson.core.JsonToken;
-import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import io.edgebid.api.json.Json.UnknownKeys;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /**

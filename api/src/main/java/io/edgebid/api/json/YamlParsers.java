@@ -43,7 +43,9 @@ final class YamlParsers {
                                     + "; quote it if it is text");
                 }
                 // Pasted from a web page, the whole document would be one string.
-                if (token == JsonToken.VALUE_STRING && getParsingContext().inRoot() && getText().contains(":\u00A0")) {
+                if (token == JsonToken.VALUE_STRING
+                        && getParsingContext().inRoot()
+                        && getText().contains(":\u00A0")) {
                     throw new JsonParseException(this, "a key's colon needs a space after it, got a no-break space");
                 }
                 return token;

@@ -1,6 +1,5 @@
 package io.edgebid.cli.site;
 
-import java.text.Normalizer;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,6 +11,7 @@ import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.VersionedFiles;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -36,7 +36,8 @@ class FleetFileTest {
 
     @Test
     void fileFromAnotherEditorGivesTheSameTasks() throws IOException {
-        String text = "\uFEFF" + TEXT.replace("camera", "Camera").replace("256", "256.0").replace("\n", "\r\n\r\n");
+        String text = "\uFEFF"
+                + TEXT.replace("camera", "Camera").replace("256", "256.0").replace("\n", "\r\n\r\n");
 
         assertThat(readTasks(text)).isEqualTo(readTasks(TEXT));
     }

@@ -60,7 +60,8 @@ class EvacuationTest extends AbstractRelocationTest {
 
     @Test
     void siteThatWasShutDownWaitsOnlyBrieflyForASilentPeer() {
-        startCity(CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(HOST, 3, 4).addLink(ORIGIN, HOST, 30));
+        startCity(
+                CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(HOST, 3, 4).addLink(ORIGIN, HOST, 30));
         List<SimulatedNode> nodes = city.listNodes(ORIGIN);
         nodes.forEach(SimulatedNode::shutDown);
         city.runUntil(() -> nodes.stream().noneMatch(SimulatedNode::isAlive), 5000);
