@@ -126,11 +126,8 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                         .anyMatch(reservation -> !reservation.isHold()
                                 && reservation.isUnrequested()
                                 && reservation.getStartUs() <= untilUs
-                                // A winner that was prepared earlier is still waiting for the task.
-                                && (reservation.site().equals(source.site())
-                                                ? reservation.getStartUs()
-                                                : reservation.getEndUs())
-                                        >= source.startUs())
+                                && (reservation.getStartUs() >= source.startUs()
+                                        || isWaitingWinner(task, reservation, source)))
                 || (run.getDeclarations().lacksSlotsToRestart(source, untilUs, run.getReservations(source.site()))
                         && task.reservations().stream()
                                 .anyMatch(reservation -> !reservation.isHold()
@@ -155,6 +152,17 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                                                 other.scheduledUs(),
                                                 requireNonNullElse(
                                                         other.answer().answeredUs(), Interval.NEVER))));
+    }
+
+    /** Returns whether {@code commitment} is that of a winner which still waited for the task when {@code source} started. */
+    private static boolean isWaitingWinner(TaskTimeline task, Reservation commitment, Execution source) {
+        Interval wait = new Interval(commitment.getStartUs(), source.startUs());
+        return !commitment.isForwarding()
+                && !commitment.site().equals(source.site())
+                && commitment.getEndUs() >= source.startUs()
+                && task.executions().stream()
+                        .noneMatch(execution -> commitment.isOnMachineOf(execution)
+                                && wait.overlaps(new Interval(execution.startUs(), execution.endUs())));
     }
 
     /** Returns the outages that can take a commitment away from its task. A failover alone cannot. */

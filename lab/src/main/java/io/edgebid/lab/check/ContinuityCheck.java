@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * A task at its origin outlives that site's quorum, and one with {@code on_origin_unreachable: return} runs again soon after
  * its host is cut off from its origin.
  */
-record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
-    private static final long MAX_RETURN_US = 6_000_000;
+public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
+    public static final long MAX_RETURN_US = 6_000_000;
     /** A node joins its committee within this time of being ready. */
     private static final long MAX_JOIN_US = 1_000_000;
 

@@ -7,7 +7,7 @@ import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 
 /** Says until when a move may keep both its source's and its winner's capacity. */
-record CutoverDeadlines(RunIndex run) {
+public record CutoverDeadlines(RunIndex run) {
     /** The default {@code max_preparation_s} of an offload. */
     private static final long MAX_PREPARATION_US = 9_000_000;
 
@@ -15,7 +15,7 @@ record CutoverDeadlines(RunIndex run) {
     private static final long MAX_BACKGROUND_PREPARATION_US = 600_000_000;
 
     /** Returns by when a move that began at {@code startUs} has stopped its source and freed its capacity. */
-    long computeReleaseDeadlineUs(long startUs) {
+    public long computeReleaseDeadlineUs(long startUs) {
         // A handover is part of a request if nothing is prepared, so it gets the time of one.
         return startUs
                 + MAX_PREPARATION_US

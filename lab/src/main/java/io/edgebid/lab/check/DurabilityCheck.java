@@ -3,6 +3,7 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.api.TaskKind;
 import io.edgebid.api.json.Json;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.HistoryLine.Answer;
@@ -25,6 +26,9 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** An origin prepares a move when its request is 1 s old, by which time it has heard of a stop this early. */
     private static final long MAX_QUICK_STOP_US = 700_000;
 
+    /** A leader hears within this time that a worker has loaded a model. */
+    private static final long MAX_MODEL_REPORT_US = 500_000;
+
     void checkRun() {
         run.getRecord().ledgers().forEach(this::checkLogOrder);
         for (TaskTimeline task : run.getTasks()) {
@@ -44,7 +48,8 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
         List<OwedMove> incompleteMoves = run.getTasks().stream()
                 .filter(TaskTimeline::isExpectedToRun)
                 .flatMap(task -> OwedMove.listMoves(task, run.getClockErrorUs()).stream())
-                .filter(move -> !move.isComplete() && !move.mayBeReplaced(run) && !move.isInProgress(run))
+                .filter(move ->
+                        !move.isComplete() && !move.mayBeReplaced(run, run.getEndUs()) && !move.isInProgress(run))
                 .toList();
         if (!incompleteMoves.isEmpty() && !run.getFaults().isAnyFaultInForce(run.getEndUs())) {
             SpareCapacity spareCapacity = new SpareCapacity(run);
@@ -114,9 +119,10 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
         }
         if (!started
                 && !(answer.isPreparing()
-                        && (task.findSource(request)
-                                        .filter(source -> source.readyUs() <= wait.endUs())
-                                        .isPresent()
+                        && ((task.findSource(request)
+                                                .filter(source -> source.readyUs() <= wait.endUs())
+                                                .isPresent()
+                                        && !canServeAtOnce(task, host, wait))
                                 || run.hasLargeCheckpoint(task.id())
                                 || wasSlowToStop(task, origin, host, wait)))
                 && !run.isDisrupted(origin, host, wait)
@@ -126,8 +132,29 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                     host,
                     task.id(),
                     "answered started: false with no fault at or between the host and origin " + origin
-                            + (answer.isPreparing() ? ", no ready source and no slow stop" : "")));
+                            + (answer.isPreparing() ? ", nothing to prepare and no slow stop" : "")));
         }
+    }
+
+    /**
+     * Returns whether the winner certainly had nothing to prepare: a simulated camera has no state to restore, and its
+     * machine had loaded the model. The record does not say on which device a model is.
+     */
+    private boolean canServeAtOnce(TaskTimeline task, String host, Interval wait) {
+        Submit submit = task.findSubmit();
+        return run.hasSimulatedTasks()
+                && submit != null
+                && submit.kind() == TaskKind.CAMERA
+                && task.reservations().stream()
+                        .filter(winner -> winner.site().equals(host)
+                                && !winner.isForwarding()
+                                && wait.overlaps(new Interval(winner.getStartUs(), winner.getEndUs())))
+                        .map(Reservation::line)
+                        .allMatch(line -> line.listDevices().isEmpty()
+                                && run.streamResidencies(host, requireNonNull(line.machine()), submit.model())
+                                        .anyMatch(
+                                                residency -> residency.isLoadedAt(wait.startUs() - MAX_MODEL_REPORT_US)
+                                                        && residency.isLoadedAt(wait.endUs())));
     }
 
     /** Returns whether a slow process or a fault kept the task's source from stopping early in the request. */

@@ -50,23 +50,28 @@ record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
                         execution.startUs() + clockErrorUs >= request.scheduledUs() && isDestination(execution.site()));
     }
 
-    /** Returns whether a later request of the client may have replaced the move. */
-    boolean mayBeReplaced(RunIndex run) {
+    /** Returns whether a later request of the client, sent by {@code dueUs}, may have replaced the move. */
+    boolean mayBeReplaced(RunIndex run, long dueUs) {
         return Stream.concat(
                         task.requests().stream().filter(other -> other.event() instanceof MoveRequest),
                         run.getRecord().history().stream().filter(this::mayHaveShedTask))
                 .anyMatch(other -> !other.equals(request)
                         && !other.answer().isRefused()
+                        && other.scheduledUs() <= dueUs
                         && requireNonNullElse(other.answer().answeredUs(), Interval.NEVER) > request.scheduledUs());
     }
 
-    /** The history does not say which tasks a shed with an unknown outcome chose. */
+    /** The history does not say which of its own tasks a site chose for a shed with an unknown outcome. */
     private boolean mayHaveShedTask(HistoryLine line) {
         return line.event() instanceof Shed shed
                 && !line.answer().isDefinite()
-                && (shed.site().equals(((Request) request.event()).site())
-                        || task.executions().stream()
-                                .anyMatch(execution -> execution.site().equals(shed.site())));
+                && shed.site().equals(((Request) request.event()).site())
+                && task.reservations().stream()
+                        .anyMatch(commitment -> commitment.site().equals(shed.site())
+                                && !commitment.isHold()
+                                && !commitment.isForwarding()
+                                && commitment.getEndUs() + clockErrorUs
+                                        >= Math.max(line.scheduledUs(), request.scheduledUs()));
     }
 
     /** Returns whether a winner has committed the capacity, and the cutover is not overdue at the end of the run. */

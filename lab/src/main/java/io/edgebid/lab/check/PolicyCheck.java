@@ -87,13 +87,16 @@ record PolicyCheck(RunIndex run, Consumer<Violation> violations) {
                 hosts.stream()
                         .anyMatch(host ->
                                 run.getDirectory().getSite(host).policy().highWatermark() != null);
-            // The history shows a SIGTERM, which drains its node, as a kill. Every node gets one after the run.
+            // A SIGTERM drains its node. Every node gets one after the run.
             case DRAIN ->
                 move.target().startUs() + run.getClockErrorUs() > run.getEndUs()
                         || run.getRecord().history().stream()
                                 .filter(isEarlier)
                                 .anyMatch(line -> (line.event() instanceof Drain drain && hosts.contains(drain.site()))
-                                        || (line.event() instanceof Kill kill && hosts.contains(kill.site())));
+                                        || (line.event() instanceof Kill kill
+                                                && Boolean.TRUE.equals(
+                                                        line.appliedFault().graceful())
+                                                && hosts.contains(kill.site())));
             // The record shows a failure as a shutdown.
             case FAILURE ->
                 task.executions().stream()

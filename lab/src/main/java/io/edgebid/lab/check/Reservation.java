@@ -92,11 +92,11 @@ public record Reservation(
         return Move.isBackground(line.cause()) || line.cause() == LedgerLine.Cause.MAKE_ROOM;
     }
 
-    boolean isForwarding() {
+    public boolean isForwarding() {
         return line.machine() == null;
     }
 
-    boolean isOnMachineOf(Execution execution) {
+    public boolean isOnMachineOf(Execution execution) {
         return site.equals(execution.site()) && Objects.equals(line.machine(), execution.machine());
     }
 }

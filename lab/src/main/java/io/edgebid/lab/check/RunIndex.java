@@ -99,6 +99,10 @@ public final class RunIndex {
         return taskIds != null && taskIds.contains(taskId);
     }
 
+    boolean hasSimulatedTasks() {
+        return requireNonNullElse(record.metadata().simulatedTasks(), false);
+    }
+
     /** Returns 0 if each execution stops at once. */
     long getMaxStopUs() {
         return requireNonNullElse(record.metadata().maxStopUs(), 0L);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param redeclarations at most one for each site
  * @param maxStopUs the longest time that an execution may take to stop; null if each stops at once
  * @param largeCheckpointTasks the ids of the tasks that have had a checkpoint over 4,096 bytes; null if none
+ * @param simulatedTasks true if no machine runs tasks as processes; null if unknown
  */
 public record RunMetadata(
         int processCount,
@@ -31,7 +32,8 @@ public record RunMetadata(
         @Nullable List<QuorumOutage> quorumOutages,
         @Nullable List<Redeclaration> redeclarations,
         @Nullable Long maxStopUs,
-        @Nullable List<String> largeCheckpointTasks) {
+        @Nullable List<String> largeCheckpointTasks,
+        @Nullable Boolean simulatedTasks) {
     public RunMetadata {
         if (processCount < 0 || clockErrorUs < 0) {
             throw new IllegalArgumentException("process_count and clock_error_us must not be negative, got "
@@ -40,7 +42,7 @@ public record RunMetadata(
     }
 
     public RunMetadata(int processCount, long clockErrorUs, @Nullable Long endUs) {
-        this(processCount, clockErrorUs, endUs, null, null, null, null, null);
+        this(processCount, clockErrorUs, endUs, null, null, null, null, null, null);
     }
 
     /** Returns the metadata of a replay with this {@code history}, which may have lasted longer than its settling time. */
@@ -53,7 +55,8 @@ public record RunMetadata(
                 quorumOutages,
                 redeclarations,
                 maxStopUs,
-                largeCheckpointTasks);
+                largeCheckpointTasks,
+                simulatedTasks);
     }
 
     /**

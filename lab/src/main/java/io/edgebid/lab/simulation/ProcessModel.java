@@ -74,6 +74,10 @@ public final class ProcessModel {
         this.runsProcesses = runsProcesses;
     }
 
+    boolean runsProcesses() {
+        return runsProcesses;
+    }
+
     /** Applies to each execution that starts from now on. */
     public void setFaults(FaultInjector faults) {
         this.faults = faults;

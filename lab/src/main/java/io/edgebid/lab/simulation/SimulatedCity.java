@@ -173,7 +173,9 @@ public final class SimulatedCity implements RequestSender {
                 quorumOutages,
                 redeclarationsBySite.isEmpty() ? null : List.copyOf(redeclarationsBySite.values()),
                 maxStopNanos == 0 ? null : Timing.toMicros(maxStopNanos),
-                largeCheckpointTasks.isEmpty() ? null : List.copyOf(largeCheckpointTasks));
+                largeCheckpointTasks.isEmpty() ? null : List.copyOf(largeCheckpointTasks),
+                nodesById.values().stream()
+                        .noneMatch(node -> node.getProcessModel().runsProcesses()));
         return collector.createRecord(city, metadata, history);
     }
 

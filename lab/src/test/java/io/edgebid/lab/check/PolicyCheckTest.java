@@ -106,6 +106,31 @@ class PolicyCheckTest extends CheckerFixture {
         assertBrokenRules(Rule.MOVE_WITHOUT_CAUSE);
     }
 
+    @Test
+    void onlyASigtermDrainsItsNode() {
+        addMovedTask(Cause.DRAIN, HOST, END_MS);
+        record.addCrash(ORIGIN, 1, 100, 200);
+        assertBrokenRules(Rule.MOVE_WITHOUT_CAUSE);
+
+        record.addShutdown(ORIGIN, 0, 900, 2000);
+        assertNoViolation();
+    }
+
+    @Test
+    void forwardingUplinkOfAnEarlierAutomaticMoveExplainsNoLaterMove() {
+        setWatermarks(0.9, 0.5, 30);
+        record.addPreload("moved", 0, 1000, Reason.SUSPENDED)
+                .setCause(Cause.WATERMARK)
+                .addCommitment("moved", ORIGIN, null, 1005, 20_000)
+                .addCommitment("moved", HOST, 0, 1005, 20_000)
+                .addExecution("moved", HOST, 0, 1010, 20_000, Reason.SUSPENDED, 1011)
+                .addRequest(new Offload(19_500.0, "moved", ORIGIN), createRefused(19_600))
+                .setCause(Cause.OFFLOAD)
+                .addRun("moved", ORIGIN, 0, 20_010, END_MS, null);
+
+        assertBrokenRules(Rule.REFUSED_OFFLOAD_MOVED);
+    }
+
     @ParameterizedTest
     @CsvSource({"WATERMARK,", "OFFLOAD, REFUSED_OFFLOAD_MOVED"})
     void onlyAnAutomaticMoveMayFollowARefusedOffload(Cause cause, Rule expectedRule) {

@@ -1,6 +1,7 @@
 package io.edgebid.lab.check;
 
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
@@ -19,6 +20,29 @@ class PreparedMoveCheckTest extends CheckerFixture {
     void allowsPreparingOnlyForAReadySource(long readyMs, Rule expectedRule) {
         addPreparedOffload(readyMs, 4000);
         assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 100, NOT_STARTED_WITHOUT_FAULT", "true, 3000,", ", 100,"})
+    void allowsPreparingOnlyForAWinnerThatMayNeedIt(Boolean simulatedTasks, long loadedMs, Rule expectedRule) {
+        addPreparedOffload(500, 4000);
+        record.setSimulatedTasks(simulatedTasks)
+                .addEmptyLog()
+                .addModel("detector", 50, HOST, 0, 0, loadedMs, END_MS)
+                .addModel("detector", 50, ORIGIN, 0, 0, 100, END_MS);
+        assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11000, 0", "18000, 1"})
+    void excusesALateReleaseOnlyByAShedBeforeItsDeadline(double shedMs, int expectedCount) {
+        addPreparedOffload(500, 25_000);
+        record.addSitePause(ORIGIN, 19_000, 20_000)
+                .addRequest(new Shed(shedMs, ORIGIN, 1), Answer.of(20_000_000, RequestOutcome.UNKNOWN, null));
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.SOURCE_RELEASE_LATE)
+                .hasSize(expectedCount);
     }
 
     @ParameterizedTest

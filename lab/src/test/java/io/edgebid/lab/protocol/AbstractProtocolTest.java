@@ -89,7 +89,7 @@ abstract class AbstractProtocolTest {
                 .as("%s", answer)
                 .extracting(Answer::getOutcome, Answer::getSite, placed -> placed.getStarted() || placed.getPreparing())
                 .containsExactly(OUTCOME_PLACED, expectedSite, true);
-        double deadlineMillis = city.getTimeMillis() + 30_000;
+        double deadlineMillis = city.getTimeMillis() + 10_000;
         while (city.getTask(ORIGIN, answer.getTaskId()).hasDelayedMove() && city.getTimeMillis() < deadlineMillis) {
             city.advanceMillis(20);
         }

@@ -64,6 +64,7 @@ public final class RecordBuilder {
     private Long settledUs;
     private Long maxStopUs;
     private List<String> largeCheckpointTasks;
+    private Boolean simulatedTasks;
     private List<QuorumOutage> quorumOutages;
 
     public static Submit createSubmit(Double atMs, String task, Integer forwardingMbps) {
@@ -196,6 +197,20 @@ public final class RecordBuilder {
         MachineSelector selector = new MachineSelector.Index(machine);
         addFault(new Kill(startMs, site, selector), machine);
         return endMs < END_MS ? addFault(new Restart(endMs, site, selector, null), machine) : this;
+    }
+
+    /** Adds a SIGTERM and a restart. */
+    public RecordBuilder addShutdown(String site, int machine, double startMs, double endMs) {
+        MachineSelector selector = new MachineSelector.Index(machine);
+        long timeUs = Math.round(startMs * 1000);
+        history.add(HistoryLine.ofFault(
+                new Kill(startMs, site, selector), timeUs, new AppliedFault(timeUs, List.of(machine), true, true)));
+        return addFault(new Restart(endMs, site, selector, null), machine);
+    }
+
+    public RecordBuilder setSimulatedTasks(Boolean simulatedTasks) {
+        this.simulatedTasks = simulatedTasks;
+        return this;
     }
 
     public RecordBuilder addSitePause(String site, double startMs, double endMs) {
@@ -352,7 +367,8 @@ public final class RecordBuilder {
                         quorumOutages,
                         redeclarations,
                         maxStopUs,
-                        largeCheckpointTasks),
+                        largeCheckpointTasks,
+                        simulatedTasks),
                 history,
                 executionLogs,
                 merged,

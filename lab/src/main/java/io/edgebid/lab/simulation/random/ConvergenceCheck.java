@@ -14,6 +14,7 @@ import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.check.Reservation;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.check.TaskTimeline;
 import io.edgebid.lab.record.HistoryLine;
@@ -214,11 +215,19 @@ final class ConvergenceCheck {
                 .filter(line -> line.event() instanceof Cancel && line.answer().isDefinite())
                 .filter(cancel -> cancel.answer().outcome() != RequestOutcome.COMPLETED)
                 .allMatch(cancel -> cancel.answer().outcome() != RequestOutcome.CANCELLED
-                        && task.reservations().stream().anyMatch(rerun -> rerun.getEndUs() > cancel.scheduledUs())
                         && task.executions().stream()
                                 .anyMatch(earlier -> earlier.stopReason() == Reason.COMPLETED
                                         && earlier.stopUs()
-                                                < requireNonNull(cancel.answer().answeredUs())));
+                                                < requireNonNull(cancel.answer().answeredUs())
+                                        && task.reservations().stream()
+                                                .anyMatch(rerun -> rerun.getEndUs() > cancel.scheduledUs()
+                                                        && isForRerun(rerun, earlier))));
+    }
+
+    /** The commitment under which the task completed is not, and neither is its forwarding uplink. */
+    private static boolean isForRerun(Reservation reservation, Execution completed) {
+        return !reservation.isForwarding()
+                && (!reservation.isOnMachineOf(completed) || reservation.getStartUs() > completed.startUs());
     }
 
     private static boolean hasOutcome(TaskTimeline task, RequestOutcome outcome) {

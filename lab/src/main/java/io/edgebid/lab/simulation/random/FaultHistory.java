@@ -33,20 +33,26 @@ final class FaultHistory {
     }
 
     void recordLinkFault(Fault fault) {
-        recordFault(fault, List.of(), false);
+        recordFault(fault, List.of(), false, false);
     }
 
     void recordMachineFault(MachineFaultFactory factory, SimulatedNode node) {
+        recordMachineFault(factory, node, /* graceful= */ false);
+    }
+
+    void recordMachineFault(MachineFaultFactory factory, SimulatedNode node, boolean graceful) {
         NodeId id = node.getId();
         recordFault(
                 factory.createFault(getNowMs(), id.site(), new MachineSelector.Index(id.index())),
                 city.getDirectory().listMachines(id),
-                node.getStatus().voter());
+                node.getStatus().voter(),
+                graceful);
     }
 
-    private void recordFault(Fault fault, List<Integer> machines, boolean wasVoter) {
+    private void recordFault(Fault fault, List<Integer> machines, boolean wasVoter, boolean graceful) {
         long nowUs = city.getEvents().getNowUs();
-        lines.add(HistoryLine.ofFault(fault, nowUs, new AppliedFault(nowUs, machines, wasVoter)));
+        lines.add(
+                HistoryLine.ofFault(fault, nowUs, new AppliedFault(nowUs, machines, wasVoter, graceful ? true : null)));
         city.reportEvent(fault::toString);
     }
 }

@@ -7,7 +7,6 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.Checker;
-import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.lab.record.HistoryLine;
@@ -110,12 +109,10 @@ final class FaultSchedule implements SimulationListener {
         return quorumOutages;
     }
 
-    /** A replay carries envelopes across a cut, which the history does not show, and so postpones the origin's timeout. */
+    /** Leaves out the violations that are explained by a fault for which the history has no event. */
     List<Violation> findViolations(RunRecord record) {
         return Checker.findViolations(record).stream()
-                .filter(violation ->
-                        violation.rule() != Rule.RETURN_OVERDUE || !kinds.contains(FaultKind.ENVELOPE_REPLAY))
-                .filter(violation -> !preparations.explains(violation))
+                .filter(violation -> !network.explains(violation, record) && !preparations.explains(violation, record))
                 .toList();
     }
 
@@ -219,8 +216,7 @@ final class FaultSchedule implements SimulationListener {
         switch (kind) {
             case KILL -> processes.stopNode(node, SimulatedNode::kill, durationNanos);
             case POWER_LOSS -> processes.stopNode(node, SimulatedNode::cutPower, durationNanos);
-            // Most of the time before its restart is left for stopping the tasks that have not moved.
-            case SHUTDOWN -> processes.stopNode(node, _ -> node.shutDown(durationNanos / 3), durationNanos);
+            case SHUTDOWN -> processes.shutDownNode(node, durationNanos);
             case PAUSE ->
                 processes.pauseNode(
                         node,

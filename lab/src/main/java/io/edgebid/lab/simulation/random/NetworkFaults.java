@@ -2,12 +2,18 @@ package io.edgebid.lab.simulation.random;
 
 import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
+import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.check.ContinuityCheck;
+import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.check.RunIndex;
+import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.emulation.LinkFaults;
+import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.simulation.Conditions;
@@ -19,8 +25,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -42,6 +50,9 @@ final class NetworkFaults implements SimulationListener {
     private final List<PartialCut> partialCuts = new ArrayList<>();
     private final Map<NodeId, Transmission> lastReplicationByReceiver = new HashMap<>();
     private final Map<String, Deque<Transmission>> recentEnvelopesBySite = new HashMap<>();
+    private final Set<Replay> replays = new HashSet<>();
+
+    private record Replay(String sender, String receiver, long timeUs) {}
 
     private record PartialCut(NodeId node, Predicate<Transmission> isDropped) {}
 
@@ -74,8 +85,34 @@ final class NetworkFaults implements SimulationListener {
             city.getEvents()
                     .schedule(
                             index == 0 ? 0 : random.nextLong(durationNanos + 1),
-                            () -> List.copyOf(getRecentEnvelopes(site)).forEach(city.getNetwork()::deliverFrame));
+                            () -> List.copyOf(getRecentEnvelopes(site)).forEach(this::replayEnvelope));
         }
+    }
+
+    /** An envelope of the host that is replayed across a cut restarts the origin's timeout for that host. */
+    boolean explains(Violation violation, RunRecord record) {
+        if (violation.rule() != Rule.RETURN_OVERDUE) {
+            return false;
+        }
+        long cutUs = violation.timeUs() - ContinuityCheck.MAX_RETURN_US;
+        String host = new RunIndex(record)
+                .getTask(requireNonNull(violation.task()))
+                .findExecutionBefore(cutUs + 1)
+                .orElseThrow()
+                .site();
+        return replays.stream()
+                .anyMatch(replay -> replay.sender().equals(host)
+                        && replay.receiver().equals(violation.site())
+                        && replay.timeUs() >= cutUs
+                        && replay.timeUs() <= violation.timeUs());
+    }
+
+    private void replayEnvelope(Transmission transmission) {
+        replays.add(new Replay(
+                transmission.sender().site(),
+                transmission.receiver().site(),
+                city.getEvents().getNowUs()));
+        city.getNetwork().deliverFrame(transmission);
     }
 
     /** A leader that reads a queued acknowledgement after a pause assumes a quorum for one more leader timeout. */

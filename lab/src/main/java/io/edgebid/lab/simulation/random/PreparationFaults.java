@@ -1,17 +1,23 @@
 package io.edgebid.lab.simulation.random;
 
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
+import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.lab.check.CutoverDeadlines;
 import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.check.Violation;
+import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.simulation.RequestSender;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +31,7 @@ final class PreparationFaults {
 
     private final SimulatedCity city;
     private final RandomGenerator random;
-    private final Map<String, Integer> failureCountsByTaskId = new HashMap<>();
+    private final Map<String, List<Long>> failureTimesUsByTaskId = new HashMap<>();
 
     PreparationFaults(SimulatedCity city, RandomGenerator random) {
         this.city = city;
@@ -49,23 +55,35 @@ final class PreparationFaults {
 
     /** Returns how much longer the run must last until no machine has a penalty for a failed preparation. */
     long computeExtensionNanos() {
-        return failureCountsByTaskId.isEmpty() ? 0 : Timing.fromMillis(Uptime.STABLE_DURATION_MS);
+        return failureTimesUsByTaskId.isEmpty() ? 0 : Timing.fromMillis(Uptime.STABLE_DURATION_MS);
     }
 
-    /** The history has no event for a failed preparation, which is a fault that can postpone a cutover. */
-    boolean explains(Violation violation) {
-        return violation.rule() == Rule.SOURCE_RELEASE_LATE && failureCountsByTaskId.containsKey(violation.task());
+    /** A preparation that fails between an offload and its deadline can postpone the cutover. */
+    boolean explains(Violation violation, RunRecord record) {
+        return violation.rule() == Rule.SOURCE_RELEASE_LATE
+                && listFailureTimesUs(requireNonNull(violation.task())).stream()
+                        .anyMatch(failureUs -> failureUs <= violation.timeUs()
+                                && violation.timeUs()
+                                        <= new CutoverDeadlines(new RunIndex(record))
+                                                .computeReleaseDeadlineUs(failureUs));
+    }
+
+    private List<Long> listFailureTimesUs(String taskId) {
+        return failureTimesUsByTaskId.getOrDefault(taskId, List.of());
     }
 
     private long drawFailureDelay(Assignment assignment, long endNanos) {
         String taskId = assignment.getSpec().getId();
         if (city.getEvents().getNowNanos() >= endNanos
-                || failureCountsByTaskId.getOrDefault(taskId, 0) == MAX_FAILURE_COUNT_PER_TASK
+                || listFailureTimesUs(taskId).size() == MAX_FAILURE_COUNT_PER_TASK
                 || random.nextBoolean()) {
             return Fault.NEVER;
         }
-        failureCountsByTaskId.merge(taskId, 1, Integer::sum);
-        return drawDelayNanos();
+        long delayNanos = drawDelayNanos();
+        failureTimesUsByTaskId
+                .computeIfAbsent(taskId, _ -> new ArrayList<>())
+                .add(Timing.toMicros(city.getEvents().getNowNanos() + delayNanos));
+        return delayNanos;
     }
 
     private ClientRequest drawDeadline(ClientRequest request) {

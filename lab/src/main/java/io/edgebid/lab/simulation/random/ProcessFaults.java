@@ -55,14 +55,24 @@ final class ProcessFaults {
     }
 
     void stopNode(SimulatedNode node, Consumer<SimulatedNode> stop, long durationNanos) {
+        scheduleRestart(node, /* graceful= */ false, durationNanos);
+        stop.accept(node);
+    }
+
+    /** Most of the time before its restart is left for stopping the tasks that have not moved. */
+    void shutDownNode(SimulatedNode node, long durationNanos) {
+        scheduleRestart(node, /* graceful= */ true, durationNanos);
+        node.shutDown(durationNanos / 3);
+    }
+
+    private void scheduleRestart(SimulatedNode node, boolean graceful, long durationNanos) {
         if (hasAllReplicas(node.getId().site())) {
             dataLossBySite.remove(node.getId().site());
         }
         if (stoppedNodes.add(node)) {
-            history.recordMachineFault(WorkloadEvent.Kill::new, node);
+            history.recordMachineFault(WorkloadEvent.Kill::new, node, graceful);
             city.getEvents().schedule(durationNanos, () -> restartNode(node));
         }
-        stop.accept(node);
     }
 
     /** {@code pause} may also be a disk stall, for which the history has no event of its own. */
