@@ -342,7 +342,7 @@ class ClientCommandTest implements NodeService {
 
     @Override
     public NodeStatus getStatus() {
-        return new NodeStatus(null, true, true);
+        return new NodeStatus(null, true, true, false);
     }
 
     @Override

@@ -47,6 +47,7 @@ import java.util.stream.Stream;
 /** One HTTP/2 connection, which carries all requests to its node. Confined to one event loop. */
 final class Http2Session extends Http2EventAdapter {
     private static final AsciiString LEADER_HEADER = toHeaderName(ApiHeaders.LEADER);
+    private static final AsciiString BUSY_HEADER = toHeaderName(ApiHeaders.BUSY);
     private static final AsciiString SENT_HEADER = toHeaderName(ApiHeaders.SENT_MS);
     private static final int RECEIVE_WINDOW_BYTES = 16 << 20;
     private static final int MAX_REQUESTS_PER_FLUSH = 32;
@@ -79,6 +80,7 @@ final class Http2Session extends Http2EventAdapter {
         final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         int status;
         boolean leader;
+        boolean busy;
 
         Exchange(Supplier<Request> requestFactory, Promise<Response> response) {
             this.requestFactory = requestFactory;
@@ -183,6 +185,7 @@ final class Http2Session extends Http2EventAdapter {
         if (headers.status() != null) {
             exchange.status = AsciiString.of(headers.status()).parseInt();
             exchange.leader = headers.contains(LEADER_HEADER, "true");
+            exchange.busy = headers.contains(BUSY_HEADER, "true");
         }
         if (endOfStream) {
             finishExchange(streamId, exchange);
@@ -255,7 +258,8 @@ final class Http2Session extends Http2EventAdapter {
     private void finishExchange(int streamId, Exchange exchange) {
         exchangesByStreamId.remove(streamId);
         reused = true;
-        exchange.response.trySuccess(new Response(exchange.status, exchange.leader, exchange.body.toByteArray()));
+        exchange.response.trySuccess(
+                new Response(exchange.status, exchange.leader, exchange.busy, exchange.body.toByteArray()));
     }
 
     /**

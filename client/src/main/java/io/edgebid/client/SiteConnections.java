@@ -15,6 +15,7 @@ final class SiteConnections implements FailureDetector.Environment {
     final List<NodeConnections> nodes;
     final NodeSelector selector;
     final FailureDetector detector;
+    final RequestThrottle throttle;
 
     private final Consumer<Runnable> leaderQuery;
 
@@ -25,6 +26,7 @@ final class SiteConnections implements FailureDetector.Environment {
         loop = transport.assignEventLoop();
         selector = new NodeSelector(nodeCount, System.nanoTime());
         detector = new FailureDetector(nodeCount, selector, this);
+        throttle = new RequestThrottle(this);
         SSLContext sslContext = access.createSslContext();
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new NodeConnections(

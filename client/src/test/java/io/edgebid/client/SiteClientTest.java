@@ -74,6 +74,30 @@ class SiteClientTest {
     }
 
     @Test
+    void refusesOnlyCallsWithoutAKeyWhileTheSiteIsBusy() throws Exception {
+        SiteClient busyClient = createClient(first.getUrl());
+        var report = busyClient.offloadTask("report");
+        HttpExchange exchange = first.takeRequest();
+        exchange.getResponseHeaders().add(ApiHeaders.BUSY, "true");
+        StubNode.sendResponse(exchange, PLACED, true);
+        report.join();
+        // At least 5 ms apart, 40 calls use up the burst allowance.
+        for (int index = 0; index < RequestThrottle.MIN_OPEN_COUNT + 42; index++) {
+            var _ = busyClient.offloadTask("open-" + index);
+            Thread.sleep(5);
+        }
+
+        var keyed = busyClient.offloadTask("keyed", "key");
+        PlacementAnswer throttled = busyClient.offloadTask("throttled").join();
+
+        assertThat(throttled).isEqualTo(PlacementAnswer.createRefused("throttled", 0, "overloaded", null, List.of()));
+        assertThat(keyed.join().outcome()).isEqualTo(Outcome.UNKNOWN);
+        while (first.countUnreadRequests() > 0) {
+            assertThat(first.takeRequest().getRequestURI().getPath()).doesNotContain("throttled");
+        }
+    }
+
+    @Test
     void staysWithAnsweringNodeAfterFailover() throws Exception {
         var answer = client.offloadTask("a");
         first.takeRequest();

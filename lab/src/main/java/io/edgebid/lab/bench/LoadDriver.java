@@ -172,11 +172,15 @@ final class LoadDriver implements ReplayTarget {
     }
 
     private static CompletableFuture<SiteReply> startCall(SiteClient client, Request request, String idempotencyKey) {
+        // Only the preload repeats a request. A timed one leaves its key to the client, which may then throttle it.
         return switch (request) {
+            case WorkloadEvent.Submit submit
+            when submit.atMs() != null ->
+                client.submitTask(submit.toSubmission()).thenApply(SiteReply.Placement::new);
             case WorkloadEvent.Submit submit ->
                 client.submitTask(submit.toSubmission(), idempotencyKey).thenApply(SiteReply.Placement::new);
             case WorkloadEvent.Offload offload ->
-                client.offloadTask(offload.task(), idempotencyKey).thenApply(SiteReply.Placement::new);
+                client.offloadTask(offload.task()).thenApply(SiteReply.Placement::new);
             case WorkloadEvent.Recall recall ->
                 client.recallTask(recall.task(), idempotencyKey).thenApply(SiteReply.Placement::new);
             case WorkloadEvent.DrainChange change ->

@@ -5,6 +5,7 @@ import io.edgebid.api.ProblemType;
 import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.config.TokenFile.Role;
 import io.edgebid.node.runtime.NodeService;
+import io.edgebid.node.runtime.NodeStatus;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -177,7 +178,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
         return role;
     }
 
-    boolean isLeader() {
-        return service.getStatus().leader();
+    NodeStatus getStatus() {
+        return service.getStatus();
     }
 }

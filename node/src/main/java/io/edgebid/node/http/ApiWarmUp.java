@@ -115,7 +115,7 @@ final class ApiWarmUp implements NodeService {
 
     @Override
     public NodeStatus getStatus() {
-        return new NodeStatus(null, true, true);
+        return new NodeStatus(null, true, true, true);
     }
 
     @Override

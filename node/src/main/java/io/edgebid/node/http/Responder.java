@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class Responder {
     private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
     private static final AsciiString LEADER_HEADER = AsciiString.cached(ApiHeaders.LEADER);
+    private static final AsciiString BUSY_HEADER = AsciiString.cached(ApiHeaders.BUSY);
     private static final AsciiString TRUE = AsciiString.cached("true");
     private static final AsciiString FALSE = AsciiString.cached("false");
 
@@ -83,7 +84,10 @@ public final class Responder {
     private void setCommonHeaders(HttpResponseStatus status, CharSequence contentType) {
         server.getRouter().getObserver().onResponse(status.code());
         writer.setHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
-        writer.setHeader(LEADER_HEADER, server.isLeader() ? TRUE : FALSE);
+        writer.setHeader(LEADER_HEADER, server.getStatus().leader() ? TRUE : FALSE);
+        if (server.getStatus().busy()) {
+            writer.setHeader(BUSY_HEADER, TRUE);
+        }
         writer.setHeader(HttpHeaderNames.DATE, HttpDate.getCurrentText());
     }
 }

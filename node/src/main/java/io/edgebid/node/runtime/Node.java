@@ -276,7 +276,11 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         // A new voter is a whole copy of its site, as a backup needs, only once it has the blobs too.
         blobsCopied = log.isVoter() && (blobsCopied || blobs.hasBlobs(replica.viewBlobs(/* current= */ true)));
         joined |= serving && (blobsCopied || log.isRedundant());
-        return new NodeStatus(serving && joined ? null : findNotReadyReason(), leadership != null, blobsCopied);
+        return new NodeStatus(
+                serving && joined ? null : findNotReadyReason(),
+                leadership != null,
+                blobsCopied,
+                schedulingDelay.isBusy());
     }
 
     private Reason findNotReadyReason() {
