@@ -3,6 +3,7 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
@@ -223,7 +224,7 @@ public final class WorkerLeases {
         List<Reservation> others = context.getLedger()
                 .getReservations()
                 .streamHosted(session.machines::contains)
-                .filter(other -> other.getExecutionId() != 0 && other.getHoldId() != reservation.getHoldId())
+                .filter(other -> mayUseExecutor(other) && other.getHoldId() != reservation.getHoldId())
                 .toList();
         long usedSlotCount = others.stream()
                 .filter(other -> other.getMachine() == machine)
@@ -232,6 +233,14 @@ public final class WorkerLeases {
         return others.size() < session.maxExecutionCount
                 && reservation.getSpec().getAcceleratorSlots()
                         <= Math.max(0, context.getSite().machines().get(machine).acceleratorSlots() - usedSlotCount);
+    }
+
+    /** A preparation has its slots and its process before it has an execution, and so may any winner without an epoch. */
+    private static boolean mayUseExecutor(Reservation reservation) {
+        return ReservationTable.isCommitment(reservation)
+                && (reservation.getExecutionId() != 0
+                        || reservation.getPreparationRevision() != 0
+                        || reservation.getEpoch() == 0);
     }
 
     /** Returns false if the site has available machines and none of them has a command for the model. */

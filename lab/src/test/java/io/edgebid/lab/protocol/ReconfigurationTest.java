@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -45,6 +47,32 @@ class ReconfigurationTest extends AbstractProtocolTest {
             city.cancelTask(ORIGIN, taskIds.get(index));
         }
         assertPlaced(city.submitPinnedTask(ORIGIN, createTask("new"), 0), ORIGIN);
+    }
+
+    @Test
+    void taskIsNotStartedOnTheSlotOfAPreparationAfterTheSlotsWereLowered() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 2).withPolicy(SitePolicy.NONE.withCacheFraction(0)))
+                .addSite(createSiteWithOneWorker(HOST, 1))
+                .startCity();
+        submitToHost(ORIGIN, createTask(TASK).setMemoryMib(12_288), HOST);
+        awaitReady(TASK);
+        assertThat(city.recallTask(ORIGIN, TASK).getPreparing()).isTrue();
+        CityFixture.FrameCapture confirms = city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasConfirm));
+        var submission = city.startSubmit(HOST, createTask("guest"));
+        confirms.awaitFrame();
+
+        Directory lowered = changeOrigin(machines -> machines.stream()
+                .map(machine -> new Machine(machine.node(), machine.acceleratorSlots() / 2, machine.memoryMib()))
+                .toList());
+        city.listNodes(ORIGIN).forEach(node -> node.replaceDirectory(lowered));
+        city.advanceMillis(500);
+        confirms.deliverFrames();
+        city.awaitAnswer(submission);
+        city.advanceMillis(6000);
+
+        assertExecutionSites("guest", HOST);
+        assertExecutionSites(TASK, HOST, ORIGIN);
     }
 
     @ParameterizedTest
