@@ -170,6 +170,13 @@ final class ExecutionRunner {
                 .toList();
     }
 
+    /** Returns whether a killed execution may soon free slots and memory that the leader already counts as free. */
+    boolean isAwaitingKill(int machine) {
+        return remainingKillStepCount > 0
+                && running.values().stream()
+                        .anyMatch(execution -> execution.isKilled() && execution.assignment.getMachine() == machine);
+    }
+
     long getLeaseExpiryCount() {
         return leaseExpiryCount;
     }
@@ -184,10 +191,7 @@ final class ExecutionRunner {
                 stopExecution(executionId, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
                 return;
             }
-            if (remainingKillStepCount > 0
-                    && running.values().stream()
-                            .anyMatch(other ->
-                                    other.isKilled() && other.assignment.getMachine() == assignment.getMachine())) {
+            if (isAwaitingKill(assignment.getMachine())) {
                 // The leader repeats the start.
                 return;
             }

@@ -186,8 +186,11 @@ public final class Worker {
             // Or the leader would take this worker for silent.
             reportSender.accept(createReport(nowNanos).build());
         }
-        if (hasLease(nowNanos)) {
-            command.getPreparationsList().forEach(assignment -> preparations.prepareExecution(assignment, nowNanos));
+        for (Assignment assignment : command.getPreparationsList()) {
+            // The leader repeats a preparation until it is accepted.
+            if (hasLease(nowNanos) && !executions.isAwaitingKill(assignment.getMachine())) {
+                preparations.prepareExecution(assignment, nowNanos);
+            }
         }
         command.getForgetExecutionIdsList().forEach(executionId -> executions.forgetExecution(executionId, nowNanos));
     }

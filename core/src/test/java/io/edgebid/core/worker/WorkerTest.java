@@ -157,6 +157,32 @@ class WorkerTest {
     }
 
     @Test
+    void preparationWaitsForAKilledExecution() {
+        slowStops = true;
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        worker.step(fromMillis(3100));
+        Assignment.Builder preparation =
+                ASSIGNMENT.toBuilder().clearExecutionId().setHoldId(5).setRevision(1);
+
+        worker.handleCommand(
+                createGrant(2, 3100)
+                        .addPreparedHoldIds(5)
+                        .addPreparations(preparation)
+                        .build(),
+                fromMillis(3200));
+        assertThat(reports).allMatch(report -> report.getPreparationsCount() == 0);
+
+        executions.getFirst().end(3300);
+        worker.handleCommand(
+                createGrant(3, 3100)
+                        .addPreparedHoldIds(5)
+                        .addPreparations(preparation)
+                        .build(),
+                fromMillis(3400));
+        assertThat(reports.getLast().getPreparationsCount()).isOne();
+    }
+
+    @Test
     void shutdownReleasesTheLeaseWithTheLastCheckpoint() {
         slowStops = true;
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
