@@ -91,7 +91,12 @@ public final class Shedder {
 
     private List<Reservation> chooseEvictions(List<Reservation> candidates, Resources excess) {
         EvictionChoice choice = evictions.startChoice();
-        List<Reservation> chosen = protectOwnTasks(choice.choose(candidates, excess), excess);
+        // A task that is protected whatever else leaves must not be chosen in place of one that could leave.
+        NavigableMap<Integer, Resources> guestsByPriority = sumStayingGuests(Set.of());
+        List<Reservation> eligible = candidates.stream()
+                .filter(candidate -> isGuest(candidate) || !isProtected(candidate, excess, guestsByPriority))
+                .toList();
+        List<Reservation> chosen = protectOwnTasks(choice.choose(eligible, excess), excess);
         // Guests take the place of the protected tasks.
         Set<Reservation> kept = new HashSet<>(chosen);
         List<Reservation> guests = candidates.stream()
@@ -101,12 +106,33 @@ public final class Shedder {
         return chosen;
     }
 
-    /** Drops each own task whose move would be needless if the guests of a lower priority left, even if they cannot. */
+    /** Drops each own task that is protected once the chosen guests and the own tasks before it have left. */
     private List<Reservation> protectOwnTasks(List<Reservation> chosen, Resources excess) {
         List<Reservation> kept =
                 new ArrayList<>(chosen.stream().filter(this::isGuest).toList());
-        Set<Reservation> chosenGuests = new HashSet<>(kept);
-        NavigableMap<Integer, Resources> stayingByPriority = new TreeMap<>();
+        NavigableMap<Integer, Resources> stayingByPriority = sumStayingGuests(new HashSet<>(kept));
+        Resources remaining =
+                kept.stream().map(evictions::computeFreedResources).reduce(excess, Resources::getExcessOver);
+        for (Reservation own : chosen) {
+            if (!isGuest(own) && !isProtected(own, remaining, stayingByPriority)) {
+                kept.add(own);
+                remaining = remaining.getExcessOver(evictions.computeFreedResources(own));
+            }
+        }
+        return kept;
+    }
+
+    /** Returns whether the own task's move would be needless if the guests of a lower priority left, even if they cannot. */
+    private boolean isProtected(Reservation own, Resources excess, NavigableMap<Integer, Resources> guestsByPriority) {
+        return guestsByPriority.headMap(own.getSpec().getPriority()).values().stream()
+                .reduce(excess, Resources::getExcessOver)
+                .min(evictions.computeFreedResources(own))
+                .isZero();
+    }
+
+    /** Sums the guests that are neither leaving nor in {@code chosenGuests}, by priority. */
+    private NavigableMap<Integer, Resources> sumStayingGuests(Set<Reservation> chosenGuests) {
+        NavigableMap<Integer, Resources> sumsByPriority = new TreeMap<>();
         reservations
                 .streamHosted(_ -> true)
                 .filter(guest -> isGuest(guest)
@@ -114,20 +140,9 @@ public final class Shedder {
                         && !evictions.isOpen(guest)
                         && !evictions.isLeaving(guest)
                         && !chosenGuests.contains(guest))
-                .forEach(guest -> stayingByPriority.merge(
+                .forEach(guest -> sumsByPriority.merge(
                         guest.getSpec().getPriority(), evictions.computeFreedResources(guest), Resources::plus));
-        Resources remaining =
-                kept.stream().map(evictions::computeFreedResources).reduce(excess, Resources::getExcessOver);
-        for (Reservation own : chosen) {
-            Resources needed = stayingByPriority.headMap(own.getSpec().getPriority()).values().stream()
-                    .reduce(remaining, Resources::getExcessOver);
-            Resources freedResources = evictions.computeFreedResources(own);
-            if (!isGuest(own) && !needed.min(freedResources).isZero()) {
-                kept.add(own);
-                remaining = remaining.getExcessOver(freedResources);
-            }
-        }
-        return kept;
+        return sumsByPriority;
     }
 
     private boolean isGuest(Reservation reservation) {

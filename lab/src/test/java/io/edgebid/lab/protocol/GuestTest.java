@@ -86,6 +86,23 @@ class GuestTest extends AbstractProtocolTest {
     }
 
     @Test
+    void protectedTaskDoesNotKeepALessImportantOneFromBeingShed() {
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(createSiteWithPolicy(HOST, 10, new SitePolicy(0.8, 0.5, null, null, null, 1.0, null)))
+                .addSite(createSiteWithOneWorker(SPARE, 10))
+                .startCity();
+        city.submitTask(ORIGIN, createTask("guest").setAcceleratorSlots(4).addAllowedDistricts(HOST));
+        city.submitTask(HOST, createTask("large").setAcceleratorSlots(4).setPriority(9));
+        city.submitTask(HOST, createTask("small").setPriority(1));
+
+        city.advanceMillis(20_000);
+
+        assertExecutionSites("small", HOST, SPARE);
+        assertExecutionSites("large", HOST);
+    }
+
+    @Test
     void recoveredTasksOfOneOriginSpreadOverEquallyWarmMachines() {
         city = CityFixture.builder()
                 .addSite(ORIGIN, 3, 0)
