@@ -1,6 +1,8 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -9,7 +11,7 @@ import io.edgebid.core.proto.TaskRecordOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
-/** Commits the uplink that an origin needs to forward the stream of a task that is away. */
+/** Commits the uplink that an origin needs to forward the stream of a task that is away or about to leave. */
 final class ForwardingUplink {
     private final LeaderContext context;
 
@@ -23,47 +25,64 @@ final class ForwardingUplink {
     }
 
     boolean isAvailable(TaskRecordOrBuilder task) {
-        return findReservation(task) != null
-                || hasUplink(task.getSpec().getForwardingMbps() - computeLendableMbps(task));
+        return hasUplink(computeMissingMbps(task) - computeLendableMbps(task, task.getSource()));
     }
 
     /** Makes the reservation match the task's state. */
     void update(TaskRecord.Builder task) {
-        TaskSpec spec = task.getSpec();
-        Reservation reserved = findReservation(task);
-        if (reserved != null && !isRequired(task)) {
+        Reservation reserved = findReservation(task.getForwardingHoldId());
+        if (isRequired(task)) {
+            int missingMbps = computeMissingMbps(task);
+            Placement source = task.getSource();
+            if (!hasUplink(missingMbps) && context.isLocal(source.getSite())) {
+                resizeUplink(source.getHoldId(), getUplinkMbps(source.getHoldId()) - computeLendableMbps(task, source));
+            }
+            addUplink(task, missingMbps);
+        } else if (isLeaving(task)) {
+            int missingMbps = computeMissingMbps(task) - computeLendableMbps(task, task.getPlacement());
+            // A preparation that began under an earlier format may lack the uplink, and is then aborted at its cutover.
+            if (hasUplink(missingMbps)) {
+                addUplink(task, missingMbps);
+            }
+        } else if (reserved != null) {
             context.removeReservation(reserved);
             task.clearForwardingHoldId();
-            resizeUplink(task.getPlacement(), spec.getUplinkMbps());
-        } else if (reserved == null && isRequired(task)) {
-            if (!hasUplink(spec.getForwardingMbps())) {
-                resizeUplink(task.getSource(), getSourceSpec(task).getUplinkMbps() - computeLendableMbps(task));
-            }
-            TaskSpec uplink = TaskSpec.newBuilder()
-                    .setId(spec.getId())
-                    .setUplinkMbps(spec.getForwardingMbps())
-                    .build();
-            task.setForwardingHoldId(context.writeReservation(
-                            context.createReservation(uplink, ReservationState.RESERVATION_STATE_FORWARDING))
-                    .getHoldId());
+            resizeUplink(task.getPlacement().getHoldId(), task.getSpec().getUplinkMbps());
         }
     }
 
+    private void addUplink(TaskRecord.Builder task, int addedMbps) {
+        if (addedMbps <= 0) {
+            return;
+        }
+        int reservedMbps = getUplinkMbps(task.getForwardingHoldId());
+        if (reservedMbps > 0) {
+            resizeUplink(task.getForwardingHoldId(), reservedMbps + addedMbps);
+            return;
+        }
+        TaskSpec uplink = TaskSpec.newBuilder()
+                .setId(task.getSpec().getId())
+                .setUplinkMbps(addedMbps)
+                .build();
+        task.setForwardingHoldId(context.writeReservation(
+                        context.createReservation(uplink, ReservationState.RESERVATION_STATE_FORWARDING))
+                .getHoldId());
+    }
+
+    private int computeMissingMbps(TaskRecordOrBuilder task) {
+        return task.getSpec().getForwardingMbps() - getUplinkMbps(task.getForwardingHoldId());
+    }
+
     /** A task suspended at its origin can lend its own uplink to its forwarding, so a full site can still shed. */
-    private int computeLendableMbps(TaskRecordOrBuilder task) {
-        TaskSpec spec = getSourceSpec(task);
-        return context.isLocal(task.getSource().getSite())
-                ? Math.min(spec.getUplinkMbps(), spec.getForwardingMbps())
+    private int computeLendableMbps(TaskRecordOrBuilder task, Placement source) {
+        return context.isLocal(source.getSite())
+                ? Math.min(getUplinkMbps(source.getHoldId()), computeMissingMbps(task))
                 : 0;
     }
 
-    private static TaskSpec getSourceSpec(TaskRecordOrBuilder task) {
-        return task.hasPreviousSpec() ? task.getPreviousSpec() : task.getSpec();
-    }
-
-    /** {@code placement} is local or absent. A reservation id names fixed amounts, so a new amount takes a new id. */
-    private void resizeUplink(Placement placement, int uplinkMbps) {
-        Reservation reservation = context.getLedger().getReservations().findByHoldId(placement.getHoldId());
+    /** A reservation id names fixed amounts, so a new amount takes a new id. */
+    private void resizeUplink(long holdId, int uplinkMbps) {
+        Reservation reservation = findReservation(holdId);
         if (reservation != null && reservation.getSpec().getUplinkMbps() != uplinkMbps) {
             context.writeReservation(reservation.toBuilder()
                     .setId(context.generateId())
@@ -72,18 +91,36 @@ final class ForwardingUplink {
     }
 
     private boolean hasUplink(int uplinkMbps) {
-        return uplinkMbps == 0 || context.getLedger().getCapacity().hasUplink(uplinkMbps);
+        return uplinkMbps <= 0 || context.getLedger().getCapacity().hasUplink(uplinkMbps);
     }
 
     private boolean isRequired(TaskRecordOrBuilder task) {
         return task.getSpec().getForwardingMbps() > 0 && (isRemote(task.getPlacement()) || isRemote(task.getSource()));
     }
 
+    /**
+     * Returns whether a remote winner waits for a task at its origin. The move may have been acknowledged, so the uplink that
+     * the task cannot lend is committed now. A leader before release 0.4.0 would take that part for all of forwarding_mbps.
+     */
+    private boolean isLeaving(TaskRecordOrBuilder task) {
+        return task.getSpec().getForwardingMbps() > 0
+                && isRemote(task.getPreparation().getWinner())
+                && context.getLedger().hasFormat(Formats.RELEASE_0_4);
+    }
+
     private boolean isRemote(Placement placement) {
         return !placement.getSite().isEmpty() && !context.isLocal(placement.getSite());
     }
 
-    private @Nullable Reservation findReservation(TaskRecordOrBuilder task) {
-        return context.getLedger().getReservations().findByHoldId(task.getForwardingHoldId());
+    /** Returns 0 unless this site has a commitment with that hold id. */
+    private int getUplinkMbps(long holdId) {
+        Reservation reservation = findReservation(holdId);
+        return reservation != null && ReservationTable.isCommitment(reservation)
+                ? reservation.getSpec().getUplinkMbps()
+                : 0;
+    }
+
+    private @Nullable Reservation findReservation(long holdId) {
+        return context.getLedger().getReservations().findByHoldId(holdId);
     }
 }

@@ -2,6 +2,7 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.MoveCause.MOVE_CAUSE_OFFLOAD;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_TASK_BUSY;
+import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
@@ -9,6 +10,8 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.MoveView;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
@@ -122,6 +125,32 @@ class CutoverTest extends AbstractCutoverTest {
 
         assertExecutionSites(TASK, ORIGIN);
         assertCommittedTaskCount(HOST, 0);
+    }
+
+    @Test
+    void forwardingUplinkIsCommittedDuringThePreparation() {
+        startReadyTask(createCamera().setForwardingMbps(600), HOST);
+
+        assertPreparing(city.offloadTask(ORIGIN, TASK), HOST);
+
+        // The task lends its own 10 Mbit/s at the cutover, so the others have 400.
+        TaskSpec.Builder other = createTask("other").setAcceleratorSlots(0);
+        assertThat(city.submitPinnedTask(ORIGIN, other.setUplinkMbps(401), 3).getOutcome())
+                .isEqualTo(Outcome.OUTCOME_REFUSED);
+        assertPlaced(city.submitPinnedTask(ORIGIN, other.setUplinkMbps(400), 3), ORIGIN);
+        assertThat(awaitGapMillis(1, 2 * CAMERA_LOAD_MILLIS)).isLessThan(MAX_GAP_MILLIS);
+        assertExecutionSites(TASK, ORIGIN, HOST);
+        assertThat(city.getSite(ORIGIN).getCommitted().getUplinkMbps()).isEqualTo(1000);
+    }
+
+    @Test
+    void abortedPreparationFreesItsForwardingUplink() {
+        startReadyTask(createCamera().setForwardingMbps(600), HOST);
+        city.offloadTask(ORIGIN, TASK);
+
+        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+
+        assertThat(city.getSite(ORIGIN).getCommitted().getUplinkMbps()).isEqualTo(10);
     }
 
     @Test
