@@ -60,12 +60,7 @@ final class HostInstructor {
         String taskId = task.getSpec().getId();
         String host = task.getPlacement().getSite();
         if (TaskTable.hasEnded(task)) {
-            context.send(
-                    host,
-                    SiteMessage.newBuilder()
-                            .setRelease(Release.newBuilder()
-                                    .setAttempt(Placements.toAttempt(taskId, task.getPlacement()))
-                                    .setAcknowledgementRequired(true)));
+            sendAcknowledgedRelease(taskId, task.getPlacement());
             relayRelease(task);
         } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner) && !leases.isRevoked(host)) {
             if (Checkpoints.hasBlob(task.getCheckpoint())
@@ -121,6 +116,16 @@ final class HostInstructor {
     /** Frees the capacity of an attempt that cannot be running. */
     void sendRelease(String taskId, Placement placement) {
         context.send(placement.getSite(), Placements.createRelease(Placements.toAttempt(taskId, placement)));
+    }
+
+    /** The host replies that the attempt is gone, with a load report, once it has freed the capacity. */
+    void sendAcknowledgedRelease(String taskId, Placement placement) {
+        context.send(
+                placement.getSite(),
+                SiteMessage.newBuilder()
+                        .setRelease(Release.newBuilder()
+                                .setAttempt(Placements.toAttempt(taskId, placement))
+                                .setAcknowledgementRequired(true)));
     }
 
     /** A site of release 0.2.0 would ignore a blob. It can have won a task whose state became one only at its stop. */

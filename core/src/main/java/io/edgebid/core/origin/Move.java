@@ -8,6 +8,7 @@ import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.function.Consumer;
@@ -31,6 +32,10 @@ public final class Move {
 
     @Nullable
     NegotiationResult result;
+
+    /** The winner of the preparation that this move replaces, until it has freed capacity that this move may need. */
+    @Nullable
+    Placement replacedWinner;
 
     private MoveState state = new MoveState.Queued();
 

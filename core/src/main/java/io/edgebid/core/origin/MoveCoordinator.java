@@ -21,6 +21,7 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
@@ -115,6 +116,14 @@ public final class MoveCoordinator {
         if (!suspensions.handleSuspension(site, status)) {
             origin.handleStatus(site, status, stale);
         }
+        Move move = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE
+                ? moves.findMove(status.getAttempt().getTaskId())
+                : null;
+        if (move != null
+                && move.replacedWinner != null
+                && Placements.matches(move.replacedWinner, site, status.getAttempt())) {
+            endReleaseWait(move);
+        }
     }
 
     public boolean isMovable(TaskRecord task) {
@@ -133,6 +142,14 @@ public final class MoveCoordinator {
     /** Returns whether neither another move nor an unreachable host is in the way of a move. */
     boolean isIdle(TaskRecord task) {
         return origin.isSettled(task) && !isMoving(task.getSpec().getId()) && !isHostUnreachable(task);
+    }
+
+    /** Returns whether only a preparation that no request waits for is in the way of a move. */
+    boolean isPreparationReplaceable(TaskRecord task) {
+        return origin.isRunningForMove(task)
+                && !task.getPreparation().hasRequest()
+                && !isMoving(task.getSpec().getId())
+                && !isHostUnreachable(task);
     }
 
     public int getMoveCount() {
@@ -238,6 +255,22 @@ public final class MoveCoordinator {
             moves.refuse(move, RefusalReason.REFUSAL_REASON_OVERLOADED, List.of());
             return;
         }
+        if (move.replacedWinner == null) {
+            enqueueMove(move);
+        } else {
+            // An announcement waits for no commit, so it would overtake the release and find that site still full.
+            context.schedule(origin.getResendDelay(move.replacedWinner.getSite()), () -> endReleaseWait(move));
+        }
+    }
+
+    private void endReleaseWait(Move move) {
+        if (move.replacedWinner != null && !move.isClosed()) {
+            move.replacedWinner = null;
+            enqueueMove(move);
+        }
+    }
+
+    private void enqueueMove(Move move) {
         if (move.request == null) {
             findSite(move, /* admitted= */ true);
         } else {

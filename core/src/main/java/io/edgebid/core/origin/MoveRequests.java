@@ -56,7 +56,7 @@ public final class MoveRequests {
         if (reason != null || updating) {
             moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
         } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
-            coordinator.start(move);
+            startMove(move, stored, task);
         } else if (isRunning(task)) {
             origin.answerInPlace(task, request);
         } else {
@@ -70,7 +70,11 @@ public final class MoveRequests {
         boolean repeated = spec.equals(Placements.getDeclaredSpec(stored));
         // Its answer would replace the offload or recall that is owed.
         boolean blocked = owedCause == MoveCause.MOVE_CAUSE_OFFLOAD || owedCause == MoveCause.MOVE_CAUSE_RECALL;
-        TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, /* abortsPreparation= */ true);
+        boolean inPlace = spec.equals(stored.getSpec()) && isRunning(stored);
+        // An acknowledged update keeps its winner until this one has another, since this one may be refused.
+        TaskRecord task = repeated || blocked
+                ? stored
+                : endUnrequestedMove(stored, inPlace || !stored.getOwedMove().hasSpec());
         Move move = coordinator.createMove(
                 task.toBuilder().setSpec(spec).clearFailures().build(),
                 MoveCause.MOVE_CAUSE_UPDATE,
@@ -82,11 +86,19 @@ public final class MoveRequests {
             answerUnchanged(task, request);
         } else if (reason != null) {
             moves.refuse(move, reason, List.of());
-        } else if (spec.equals(task.getSpec()) && isRunning(task)) {
+        } else if (inPlace) {
             origin.answerInPlace(task, request);
         } else {
-            coordinator.start(move);
+            startMove(move, stored, task);
         }
+    }
+
+    /** {@code stored} is the record before the request, and {@code task} the record now. */
+    private void startMove(Move move, TaskRecord stored, TaskRecord task) {
+        if (stored.hasPreparation() && !task.hasPreparation()) {
+            move.replacedWinner = stored.getPreparation().getWinner();
+        }
+        coordinator.start(move);
     }
 
     private void answerUnchanged(TaskRecord task, OpenRequest request) {
@@ -152,7 +164,7 @@ public final class MoveRequests {
         // An update may be what lets a pending task fit.
         boolean idle = (move.isUpdate() && !task.hasPlacement())
                 ? !coordinator.isMoving(task.getSpec().getId())
-                : coordinator.isIdle(task);
+                : coordinator.isIdle(task) || (move.isUpdate() && coordinator.isPreparationReplaceable(task));
         return idle && !suspensions.isBlockedByMachine(move, task) ? null : RefusalReason.REFUSAL_REASON_TASK_BUSY;
     }
 }

@@ -28,7 +28,7 @@ import io.edgebid.core.proto.TaskRecord;
  * request is still open. {@link RequestTimer} sees to it that none keeps a request waiting past its deadline.
  */
 sealed interface MoveState {
-    /** Waits in the {@link AdmissionQueue}. */
+    /** Waits for the release of a winner that it replaces, and then in the {@link AdmissionQueue}. */
     record Queued() implements MoveState {}
 
     /** Asks the origin's own capacity, and then other sites. */

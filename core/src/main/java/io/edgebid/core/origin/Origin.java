@@ -268,6 +268,15 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         return hosts.isSettled(task);
     }
 
+    /** See {@link HostInstructor#isRunningForMove}. */
+    boolean isRunningForMove(TaskRecord task) {
+        return hosts.isRunningForMove(task);
+    }
+
+    long getResendDelay(String site) {
+        return hosts.getResendDelay(site);
+    }
+
     /** Returns whether the origin has the uplink to forward the task's stream to {@code winner}. */
     boolean canForward(TaskRecord task, Placement winner) {
         return forwarding.fits(Placements.replacePlacement(task.toBuilder(), winner));

@@ -166,7 +166,11 @@ final class Preparations {
             return task;
         }
         Preparation preparation = task.getPreparation();
-        hosts.sendRelease(task.getSpec().getId(), preparation.getWinner());
+        if (cause.equals(AbortCause.REPLACED)) {
+            hosts.sendAcknowledgedRelease(task.getSpec().getId(), preparation.getWinner());
+        } else {
+            hosts.sendRelease(task.getSpec().getId(), preparation.getWinner());
+        }
         events.recordAbort(task.getSpec(), preparation.getWinner(), cause.detail());
         if (preparation.hasRequest()) {
             writer.refuseDecided(task, preparation.getRequest(), preparation.getWinner(), cause.reason());

@@ -73,7 +73,12 @@ final class Suspensions {
         if (reason != null) {
             origin.releaseHold(move.spec.getId(), winner);
             moves.refuse(move, reason, List.of());
-        } else if (!task.hasPlacement()) {
+            return;
+        }
+        if (task.hasPreparation()) {
+            task = origin.getPreparations().abortPreparation(task, AbortCause.REPLACED);
+        }
+        if (!task.hasPlacement()) {
             place(move, task.toBuilder(), winner);
         } else if (!readiness.preparationRequired() || !tryPrepare(move, task, winner, readiness.readyNanos())) {
             suspend(move, task, winner);
@@ -189,6 +194,12 @@ final class Suspensions {
         }
         // An update that was decided earlier can change the spec, and the winner holds capacity for the other one.
         if (isBlockedByMachine(move, task) || !(move.isUpdate() || move.spec.equals(task.getSpec()))) {
+            return RefusalReason.REFUSAL_REASON_TASK_BUSY;
+        }
+        // The update that this one would replace has reached its cutover meanwhile.
+        if (move.isUpdate()
+                && (MoveState.of(task) instanceof CuttingOver
+                        || (MoveState.of(task) instanceof Starting && task.hasPreviousSpec()))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         if (!origin.acceptsCheckpoint(task, winner)) {

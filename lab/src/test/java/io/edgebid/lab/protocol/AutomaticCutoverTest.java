@@ -35,6 +35,30 @@ class AutomaticCutoverTest extends AbstractCutoverTest {
     }
 
     @Test
+    void offloadReplacesADrainAndHasItsOwnDeadline() {
+        startGuest();
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(1000);
+
+        assertPlaced(city.awaitAnswer(startOffload(TASK, 0)), SPARE);
+    }
+
+    @Test
+    void recallReplacesAReturnThatHasTheOnlyRoom() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(
+                        ORIGIN, 2, new SitePolicy(0.6, 0.5, null, null, null, 20.0, null).withCacheFraction(0)))
+                .addSite(createColdSite(HOST))
+                .startCity();
+        assertPlaced(submitToHost(ORIGIN, createChat().setMemoryMib(8192), HOST), HOST);
+        city.runUntil(() -> !city.listLedgerLines(ORIGIN).isEmpty(), 30_000);
+        city.submitPinnedTask(ORIGIN, createTask("other"), 3);
+        assertThat(city.getTask(ORIGIN, TASK).hasMove()).isTrue();
+
+        assertPreparing(city.recallTask(ORIGIN, TASK), ORIGIN);
+    }
+
+    @Test
     void slowLinkEndsTheWaitOfADrain() {
         startGuest();
         city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));

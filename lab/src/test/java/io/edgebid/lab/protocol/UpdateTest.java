@@ -7,9 +7,11 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskDiff;
@@ -93,6 +95,48 @@ class UpdateTest extends AbstractProtocolTest {
         assertRefused(putTask(createTask(TASK).setAcceleratorSlots(5)), REFUSAL_REASON_NO_CAPACITY);
 
         assertThat(getTask()).isEqualTo(before);
+        assertCommittedSlots(1, 0);
+    }
+
+    @Test
+    void refusedUpdateLeavesAnAcknowledgedOneItsWinner() {
+        Answer acknowledged = putTask(createTask(TASK).setModel("other").setAcceleratorSlots(4));
+
+        assertRefused(putTask(createTask(TASK).setAcceleratorSlots(5)), REFUSAL_REASON_NO_CAPACITY);
+
+        waitForModel("other");
+        assertThat(getTask().getSite()).isEqualTo(acknowledged.getSite());
+        assertThat(listEventKinds(TASK)).doesNotContain(EventKind.EVENT_KIND_PREPARATION_ABORTED);
+    }
+
+    @Test
+    void placedUpdateReplacesAnAcknowledgedOne() {
+        putTask(createTask(TASK).setModel("other").setAcceleratorSlots(4));
+
+        assertThat(putTask(createTask(TASK).setModel("third")).getSite()).isEqualTo(ORIGIN);
+
+        waitForModel("third");
+        assertThat(city.listExecutions(TASK)).hasSize(2);
+        assertCommittedSlots(1, 0);
+    }
+
+    @Test
+    void updateIsRefusedIfTheEarlierOneReachesItsCutoverFirst() {
+        city.listNodes(ORIGIN).forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(2000)));
+        city.cancelTask(ORIGIN, TASK);
+        putTask(createTask(TASK));
+        awaitReady(TASK);
+        putTask(createTask(TASK).setModel("other"));
+        city.advanceMillis(CityFixture.LOAD_MILLIS - 300);
+        CityFixture.FrameCapture bids = city.interceptFrames(hasMessage(SiteMessage::hasBid));
+        CompletableFuture<ClientReply> later =
+                startPut(createTask(TASK).setModel("third").setAcceleratorSlots(4));
+        city.advanceMillis(500);
+
+        bids.deliverFrames();
+
+        assertRefused(city.awaitAnswer(later), REFUSAL_REASON_TASK_BUSY);
+        waitForModel("other");
         assertCommittedSlots(1, 0);
     }
 
