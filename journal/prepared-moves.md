@@ -62,8 +62,21 @@ Bold values miss their target.
 In twelve shapes the p99 gap is at most 39 ms; two of them have no offloads. In four it is about 75 s, and in one 317 ms. Each of those five has forced cutovers.
 A preparation cannot hide a load that is longer than its deadline, so such a task needs a warm winner or a higher `max_preparation_s`.
 
-## Open faults
+## Faults that random seeds and tests found
 
-- **Forwarding uplink is not reserved during a preparation** (seed 2057). If it is gone at the cutover, the task resumes at its source and the acknowledged move waits for uplink.
-- **Lowering a machine's slots under a committed winner** makes its start fail twice (seeds 536 and 766).
-- **An offload that replaces a drain's preparation is refused** if that winner had the only room, which it has not yet released.
+| Seed | Fault | Remedy |
+|---|---|---|
+| 2057 | The forwarding uplink was not reserved during a preparation. If it was gone at the cutover, the acknowledged move waited for uplink | The origin commits what the task cannot lend from its own uplink with the preparation, and the rest at the cutover. Only under format 4: an older leader would take the part for the whole |
+| 536, 418 | After a machine's slots were lowered, a task was started on slots that another task's preparation had, and failed twice | The test before a start counts preparations, and the task goes elsewhere |
+| 25137 | A preparation loaded its model beside a killed execution that still had its memory (P1) | It waits for that execution's end, as a start does |
+| 19309, 27362, 28115 | A site above its watermark never shed a task that could leave. It chose a larger or more important one, which its guests then protected | Tasks that are protected in any case are no candidates |
+| | An offload that replaced a drain's preparation was refused if that winner had the only room. The announcement waits for no commit, so it overtook the release | The move waits for the winner's reply to the release, which also brings a new load report |
+| | A `PUT` that was then refused had already dropped the winner of an acknowledged update | That winner is dropped once the later update has one. So the later one needs room beside it |
+
+Giving the drain's winner to the offload would have kept its progress. It was rejected on paper: a winner's round trip must be sampled after the request.
+
+Two seeds failed through errors of the checker:
+
+- **15607, `admission_before_expiry`.** A leader with a stalled disk appended the commit of a hold after 1.0 s, and one follower stored it. The third voter's disk had stalled too,
+  so the entry was applied after 3.05 s. No protocol can withdraw such an entry. The rule excused it for an open request, and now does for an owed move too.
+- **11011, `source_release_late`.** The task's way back was admitted in the entry that released its source, and the check took that commitment for the old one.

@@ -619,7 +619,7 @@ The three new rules detected their damages on the record of 4002. The other dama
 |---|---|
 | 1. An upgraded leader logged a hold with the cause `update` while its site had an older voter, which withdrew for 30 s. With two such voters, the site would lose its quorum | Fixed: the hold has no cause until the ledger has format 4 |
 | 2. A task lost 11.2 s of work: its origin was down, and its host site was killed just as the origin returned | Now listed as a limit. Only waiting for the host would avoid it |
-| 3. A `PUT` that is then refused drops the winner of an acknowledged update. That update completes, but possibly at another site than its answer named | Open, and a note |
+| 3. A `PUT` that is then refused drops the winner of an acknowledged update. That update completes, but possibly at another site than its answer named | Fixed: the earlier winner is dropped only once the later update has one |
 | 4. A restarted site was not ready after 26 s. It placed tasks after 14 s, but reported `measuring_peers` while another site had no quorum | Fixed. SIGTERM to every node removes the ledger's workers, so the next leader took it for a first start and waited 20 s for the silent site. Only term 1 does now |
 
 ### Exceptions

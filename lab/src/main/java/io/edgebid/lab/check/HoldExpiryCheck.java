@@ -67,7 +67,7 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                         && execution.stopUs() >= outage.appliedUs())
                 .isPresent();
         // An announcement can arrive long after its request was answered, and an owed move has no open request.
-        boolean wasAnnounced = admission.isHold()
+        boolean wasAnnounced = (admission.isHold() || isCommitForOwedMove(task, admission, beforeOutage))
                 && task.reservations().stream()
                         .anyMatch(other -> other.isHold() && beforeOutage.contains(other.getStartUs()));
         // The record does not say when an unrequested move began.
@@ -79,6 +79,15 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                                 || (request.scheduledUs() <= beforeOutage.endUs()
                                         && !wasRunning
                                         && !request.answer().isRefused()));
+    }
+
+    /** A leader whose disk has stalled still appends the commit of a hold that it has, and a follower may keep the entry. */
+    private boolean isCommitForOwedMove(TaskTimeline task, Reservation commitment, Interval beforeOutage) {
+        return task.reservations().stream()
+                        .anyMatch(hold ->
+                                commitment.line().equals(hold.endLine()) && beforeOutage.contains(hold.getStartUs()))
+                && OwedMove.listMoves(task, run.getClockErrorUs()).stream()
+                        .anyMatch(move -> move.request().scheduledUs() <= beforeOutage.endUs());
     }
 
     /** The history does not say which tasks a shed with an unknown outcome chose. */

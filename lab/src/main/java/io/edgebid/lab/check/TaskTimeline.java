@@ -75,11 +75,18 @@ public record TaskTimeline(
                     && !reservation.isHold()
                     && !reservation.isForwarding()
                     && reservation.getEndUs() > Math.max(request.scheduledUs(), source.startUs())
-                    && (last == null ? reservation.getStartUs() <= source.endUs() : reservation.continues(last))) {
+                    && (last == null
+                            ? reservation.getStartUs() <= source.endUs()
+                            : reservation.continues(last) && !wasHeld(reservation))) {
                 last = last == null || reservation.getEndUs() > last.getEndUs() ? reservation : last;
             }
         }
         return last == null ? OptionalLong.empty() : OptionalLong.of(last.getEndUs());
+    }
+
+    /** A commitment that follows a hold is a new admission, such as a return. One that only has a new id follows none. */
+    private boolean wasHeld(Reservation commitment) {
+        return reservations.stream().anyMatch(hold -> commitment.line().equals(hold.endLine()));
     }
 
     /** Returns the last execution that started before {@code timeUs}. */

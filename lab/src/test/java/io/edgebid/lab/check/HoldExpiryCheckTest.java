@@ -1,10 +1,12 @@
 package io.edgebid.lab.check;
 
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,19 @@ class HoldExpiryCheckTest extends CheckerFixture {
                 .addSitePause(HOST, 4500, 9000)
                 .addHold("b", HOST, 9400, 9500);
         assertNoViolation();
+    }
+
+    @Test
+    void acceptsCommitOfAHoldThatAnOwedMoveTookJustBeforeQuorumLoss() {
+        record.addPreload("a", 0, 9300, Reason.SUSPENDED)
+                .addConfirmedHold("a", HOST, 4000, 9400)
+                .addSitePause(HOST, 4500, 9000)
+                .addRun("a", HOST, 0, 9400, END_MS, null);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+        record.addRequest(new Offload(500.0, "a", ORIGIN), RecordBuilder.createPlaced(1900, HOST, false));
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .doesNotContain(Rule.ADMISSION_BEFORE_EXPIRY);
     }
 
     @Test

@@ -62,6 +62,20 @@ class PreparedMoveCheckTest extends CheckerFixture {
         assertBrokenRule(expectedRule);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void takesOnlyACommitmentWithoutAHoldForTheSourcesOwn(boolean held, int expectedCount) {
+        addPreparedOffload(500, 5000);
+        if (held) {
+            record.addConfirmedHold("a", ORIGIN, 5000, 5000);
+        }
+        record.addCommitment("a", ORIGIN, 0, 5000, 20_000);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.SOURCE_RELEASE_LATE)
+                .hasSize(expectedCount);
+    }
+
     @Test
     void detectsAPreparationThatNeverEnds() {
         addUnfinishedOffload(END_MS);
