@@ -124,7 +124,11 @@ class SessionRecord:
 
     def is_upgraded(self, site, time_us):
         """Returns whether every node of the site ran this build at time_us."""
-        return all(fault["end_us"] <= time_us for fault in self.faults if fault["upgrade"] and fault["site"] == site)
+        upgrades = [fault for fault in self.faults if fault["upgrade"]]
+        # An upgrade ends early if a site does not recover, and the remaining nodes then keep the old release.
+        upgraded_machines = [machine for fault in upgrades if fault["site"] == site and fault["end_us"] <= time_us
+                             for machine in fault["machines"]]
+        return not upgrades or len(upgraded_machines) == len(self.city.machines[site])
 
     def lacked_quorum(self, site, start_us, end_us):
         return any(len(fault["nodes"]) > 1 for fault in self.find_faults(start_us, end_us, site))
