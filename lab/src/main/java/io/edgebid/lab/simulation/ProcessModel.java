@@ -41,6 +41,7 @@ public final class ProcessModel {
     private SimulatedStates.Sizer sizer = SimulatedStates.Sizer.FINAL_ONLY;
     private BiFunction<Assignment, Execution, Execution> observer = (_, execution) -> execution;
     private Set<TrackedPreparation> openPreparations = Set.of();
+    private LongSupplier preparationStallNanos = () -> 0;
     private int maxExecutionCount;
     private int maxSlotsPerExecution;
 
@@ -86,6 +87,11 @@ public final class ProcessModel {
     /** Each preparation from now on fails that many nanoseconds after its creation, unless it is {@link Fault#NEVER}. */
     public void setPreparationFailures(ToLongFunction<Assignment> preparationFailureDelays) {
         this.preparationFailureDelays = preparationFailureDelays;
+    }
+
+    /** Each preparation from now on takes at least that many nanoseconds. */
+    public void setPreparationStalls(LongSupplier preparationStallNanos) {
+        this.preparationStallNanos = preparationStallNanos;
     }
 
     /** Every execution, running or new, fails while the source of its task, such as a camera, is offline. */
@@ -171,10 +177,20 @@ public final class ProcessModel {
 
             @Override
             public @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
-                return runsProcesses
-                        ? null
-                        : new TrackedPreparation(
+                if (runsProcesses) {
+                    return null;
+                }
+                TrackedPreparation preparation = new TrackedPreparation(
                                 executor.prepare(assignment, nowNanos, onChanged), preparations, this::wrapExecution);
+                long stallNanos = preparationStallNanos.getAsLong();
+                if (stallNanos > 0) {
+                    preparation.setStalled(true);
+                    loop.schedule(stallNanos, () -> {
+                        preparation.setStalled(false);
+                        onChanged.accept(loop.nanoTime());
+                    });
+                }
+                return preparation;
             }
 
             private Execution wrapExecution(Assignment assignment, Execution started, LongConsumer onChanged) {

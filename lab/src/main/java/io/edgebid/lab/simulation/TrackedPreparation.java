@@ -17,6 +17,7 @@ final class TrackedPreparation implements PreparedExecution {
     private final PreparedExecution preparation;
     private final Set<TrackedPreparation> openPreparations;
     private final ExecutionWrapper wrapper;
+    private boolean stalled;
 
     TrackedPreparation(
             PreparedExecution preparation, Set<TrackedPreparation> openPreparations, ExecutionWrapper wrapper) {
@@ -26,6 +27,11 @@ final class TrackedPreparation implements PreparedExecution {
         openPreparations.add(this);
     }
 
+    /** A stalled preparation is not prepared, but can fail and be started. */
+    void setStalled(boolean stalled) {
+        this.stalled = stalled;
+    }
+
     @Override
     public void update(ByteString state, long nowNanos) {
         preparation.update(state, nowNanos);
@@ -33,7 +39,7 @@ final class TrackedPreparation implements PreparedExecution {
 
     @Override
     public boolean isPrepared() {
-        return preparation.isPrepared();
+        return !stalled && preparation.isPrepared();
     }
 
     @Override

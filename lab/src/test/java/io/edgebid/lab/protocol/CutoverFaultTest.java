@@ -1,5 +1,7 @@
 package io.edgebid.lab.protocol;
 
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
+import io.edgebid.core.proto.PlacementPhase;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,6 +69,31 @@ class CutoverFaultTest extends AbstractCutoverTest {
         lost.stopCapture();
 
         assertMovedWithoutGap();
+    }
+
+    @Test
+    void prepareThatArrivesAfterALaterStopLosesNoState() {
+        stateSize = 100;
+        startCity(CityFixture.builder().addSite(createColdSite(ORIGIN)).addSite(createColdSite(HOST)));
+        assertPlaced(city.submitTask(ORIGIN, createChat().setMemoryMib(4096)), ORIGIN);
+        city.advanceMillis(30_000);
+        FrameCapture catchUp = city.interceptFrames(hasMessage(Step.CATCH_UP.condition));
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
+        catchUp.awaitFrame();
+        city.advanceMillis(40_000);
+
+        FrameCapture stop = city.interceptFrames(isFrom(HOST)
+                .and(hasMessage(message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED)));
+        catchUp.stopCapture();
+        var _ = startOffload(TASK, 0);
+        stop.awaitFrame();
+        catchUp.deliverFrames();
+        city.advanceMillis(20);
+        stop.stopCapture();
+        city.advanceMillis(3000);
+
+        assertExecutionSites(TASK, ORIGIN, HOST, ORIGIN);
+        assertNoStateLost(TASK);
     }
 
     @Test

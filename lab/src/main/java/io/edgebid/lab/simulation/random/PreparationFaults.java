@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Makes some preparations fail, and gives some requests a cutover deadline that comes before their winner is prepared. */
+/** Makes some preparations fail or stall, and gives some requests a cutover deadline that comes before their winner is prepared. */
 final class PreparationFaults {
     /** More would delay an owed move past the end of the run. */
     private static final int MAX_FAILURE_COUNT_PER_TASK = 3;
@@ -46,6 +46,14 @@ final class PreparationFaults {
                     .forEach(node -> node.getProcessModel()
                             .setPreparationFailures(assignment -> drawFailureDelay(assignment, endNanos)));
         }
+    }
+
+    /** No preparation ends in the next {@code durationNanos}, so that only its deadline can cause a cutover. */
+    void stallPreparations(long durationNanos) {
+        long endNanos = city.getEvents().getNowNanos() + durationNanos;
+        city.listNodes()
+                .forEach(node -> node.getProcessModel()
+                        .setPreparationStalls(() -> endNanos - city.getEvents().getNowNanos()));
     }
 
     /** Returns a sender that shortens the deadline of a third of the moves. */

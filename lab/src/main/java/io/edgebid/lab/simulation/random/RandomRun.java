@@ -58,6 +58,9 @@ public record RandomRun(
     /** In these seeds most sites list their devices. */
     private static final int DEVICE_PERIOD = 5;
 
+    /** In the other seeds every model loads within the default cutover deadline. */
+    private static final int PREPARATION_STALL_PERIOD = 13;
+
     /** Periodic snapshots, both kinds close together, and hardly any. */
     private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
             new SnapshotInterval(20, SnapshotInterval.DEFAULT.minBytes()),
@@ -111,6 +114,9 @@ public record RandomRun(
                     city.addListener(coverage);
                     faults.start(Timing.fromMillis(durationMs));
                     faults.getPreparations().start(Timing.fromMillis(durationMs));
+                    if (seed % PREPARATION_STALL_PERIOD == 0) {
+                        faults.getPreparations().stallPreparations(Timing.fromMillis(durationMs));
+                    }
                     if (random.nextInt(4) == 0) {
                         scheduleRedeclarations(
                                 city, scenario.city(), random.split(), Timing.fromMillis(durationMs), hasDevices);
