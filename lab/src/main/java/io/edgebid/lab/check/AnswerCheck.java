@@ -136,7 +136,7 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                 || OwedMove.listMoves(task, run.getClockErrorUs()).stream()
                         .anyMatch(owed -> !owed.request().equals(offload)
                                 && owed.request().scheduledUs() < untilUs
-                                && owed.mayBeOwedDuring(source))
+                                && owed.mayBeOwedDuring(source, run.getFaults()))
                 || run.getRoundTrips()
                         .hasChanged(
                                 submit.site(),

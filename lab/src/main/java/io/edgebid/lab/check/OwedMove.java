@@ -36,12 +36,22 @@ record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
         return streamCompletions().findAny().isPresent();
     }
 
-    /** Returns whether the origin may still owe the move during {@code execution}. It can miss a start that ends in a fault. */
-    boolean mayBeOwedDuring(Execution execution) {
+    /**
+     * Returns whether the origin may still owe the move during {@code execution}. It can miss a start that ends in a fault,
+     * and an execution that starts and stops while its site is cut off.
+     */
+    boolean mayBeOwedDuring(Execution execution, FaultTimeline faults) {
         return !isDestination(execution.site())
                 && streamCompletions()
                         .noneMatch(completion -> completion.startUs() < execution.startUs()
-                                && completion.stopReason() == Reason.SUSPENDED);
+                                && completion.stopReason() == Reason.SUSPENDED
+ && !isCutOff(completion, faults));
+    }
+
+    private boolean isCutOff(Execution execution, FaultTimeline faults) {
+        List<Outage> cuts = faults.listDisconnections(((Request) request.event()).site(), execution.site());
+        return Stream.of(execution.startUs(), execution.endUs())
+                .allMatch(timeUs -> cuts.stream().anyMatch(cut -> cut.overlaps(new Interval(timeUs, timeUs))));
     }
 
     private Stream<Execution> streamCompletions() {

@@ -132,6 +132,19 @@ class PolicyCheckTest extends CheckerFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"4000,", "1500, REFUSED_OFFLOAD_MOVED"})
+    void moveStaysOwedOnlyIfItsHostWasCutOffUntilTheStop(double healMs, Rule expectedRule) {
+        addMovedTask(Cause.OFFLOAD, HOST, 3000);
+        record.addRequest(new Offload(900.0, "moved", ORIGIN), createPlaced(1005, HOST, false))
+                .addPartition(HOST, 1000, healMs)
+                .addRun("moved", ORIGIN, 0, 4000, 13_000, Reason.SUSPENDED)
+                .addRequest(new Offload(12_000.0, "moved", ORIGIN), createRefused(12_010))
+                .addRun("moved", HOST, 0, 13_010, END_MS, null);
+
+        assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
     @CsvSource({"WATERMARK,", "OFFLOAD, REFUSED_OFFLOAD_MOVED"})
     void onlyAnAutomaticMoveMayFollowARefusedOffload(Cause cause, Rule expectedRule) {
         setWatermarks(0.9, 0.5, 30);
