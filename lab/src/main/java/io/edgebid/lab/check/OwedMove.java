@@ -45,7 +45,7 @@ record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
                 && streamCompletions()
                         .noneMatch(completion -> completion.startUs() < execution.startUs()
                                 && completion.stopReason() == Reason.SUSPENDED
- && !isCutOff(completion, faults));
+                                && !isCutOff(completion, faults));
     }
 
     private boolean isCutOff(Execution execution, FaultTimeline faults) {

@@ -181,7 +181,7 @@ public final class ProcessModel {
                     return null;
                 }
                 TrackedPreparation preparation = new TrackedPreparation(
-                                executor.prepare(assignment, nowNanos, onChanged), preparations, this::wrapExecution);
+                        executor.prepare(assignment, nowNanos, onChanged), preparations, this::wrapExecution);
                 long stallNanos = preparationStallNanos.getAsLong();
                 if (stallNanos > 0) {
                     preparation.setStalled(true);

@@ -1,17 +1,19 @@
 package io.edgebid.lab.protocol;
 
-import static io.edgebid.lab.simulation.CityFixture.isFrom;
-import io.edgebid.core.proto.PlacementPhase;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
+import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,19 +77,28 @@ class CutoverFaultTest extends AbstractCutoverTest {
     void prepareThatArrivesAfterALaterStopLosesNoState() {
         stateSize = 100;
         startCity(CityFixture.builder().addSite(createColdSite(ORIGIN)).addSite(createColdSite(HOST)));
-        assertPlaced(city.submitTask(ORIGIN, createChat().setMemoryMib(4096)), ORIGIN);
-        city.advanceMillis(30_000);
-        FrameCapture catchUp = city.interceptFrames(hasMessage(Step.CATCH_UP.condition));
+        assertPlaced(city.submitTask(ORIGIN, createCamera()), ORIGIN);
+        city.advanceMillis(10_000);
+        FrameCapture prepares =
+                city.recordFrames(hasMessage(message -> message.getPrepare().getRevision() != 0));
         awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
-        catchUp.awaitFrame();
-        city.advanceMillis(40_000);
+        city.advanceMillis(10_000);
+        // A catch-up round that was delayed past its cutover.
+        Transmission first = prepares.awaitFrame();
+        Frame.Builder late = first.frame().toBuilder();
+        late.getEnvelopeBuilder().getMessagesBuilderList().stream()
+                .filter(SiteMessage.Builder::hasPrepare)
+                .map(SiteMessage.Builder::getPrepareBuilder)
+                .forEach(prepare -> prepare.setRevision(prepare.getRevision() + 1));
 
         FrameCapture stop = city.interceptFrames(isFrom(HOST)
-                .and(hasMessage(message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED)));
-        catchUp.stopCapture();
+                .and(hasMessage(
+                        message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED)));
         var _ = startOffload(TASK, 0);
         stop.awaitFrame();
-        catchUp.deliverFrames();
+        city.getSimulation()
+                .getNetwork()
+                .deliverFrame(new Transmission(first.sender(), first.receiver(), late.build()));
         city.advanceMillis(20);
         stop.stopCapture();
         city.advanceMillis(3000);
