@@ -38,8 +38,6 @@ public final class ReservationTable {
         }
     }
 
-    private record AttemptKey(String origin, long attemptId) {}
-
     private record TaskKey(String origin, String taskId) {
         static TaskKey of(Reservation reservation) {
             return new TaskKey(reservation.getOrigin(), reservation.getSpec().getId());

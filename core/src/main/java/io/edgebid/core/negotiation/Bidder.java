@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.ledger.AttemptKey;
 import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
@@ -36,8 +37,6 @@ public final class Bidder {
     /** Of the uncommitted capacity. Leaves room for other managers if one fails while it has holds. */
     private static final double MAX_HELD_SHARE = 0.5;
 
-    private record AnnouncementKey(String origin, long attemptId) {}
-
     private record OpenAnnouncement(Announcement announcement, long closeNanos) {}
 
     private final LeaderContext context;
@@ -48,7 +47,7 @@ public final class Bidder {
     private final ReservationTable reservations;
     private final Capacity capacity;
     /** Declined only because of other holds, so a bid may still follow. */
-    private final Map<AnnouncementKey, OpenAnnouncement> openAnnouncements = new LinkedHashMap<>();
+    private final Map<AttemptKey, OpenAnnouncement> openAnnouncements = new LinkedHashMap<>();
 
     /** The bids whose machine had not loaded the model. */
     private final Map<Long, Bid> coldBidsByHoldId = new LinkedHashMap<>();
@@ -87,7 +86,7 @@ public final class Bidder {
     }
 
     public void handleAnnouncement(String origin, Announcement announcement) {
-        AnnouncementKey key = new AnnouncementKey(origin, announcement.getAttemptId());
+        AttemptKey key = new AttemptKey(origin, announcement.getAttemptId());
         Reservation existing = reservations.findByAttemptId(origin, key.attemptId());
         if (existing != null) {
             if (ReservationTable.isHold(existing)) {
@@ -125,7 +124,7 @@ public final class Bidder {
 
     /** Ends an attempt that has no reservation, so that an announcement that arrives later holds nothing. */
     public void cancelAnnouncement(String origin, long attemptId) {
-        openAnnouncements.remove(new AnnouncementKey(origin, attemptId));
+        openAnnouncements.remove(new AttemptKey(origin, attemptId));
         if (reservations.findByAttemptId(origin, attemptId) == null && !reservations.hasTombstone(origin, attemptId)) {
             context.write(LedgerRecord.newBuilder()
                     .setPutTombstone(Tombstone.newBuilder().setOrigin(origin).setAttemptId(attemptId)));
@@ -228,7 +227,7 @@ public final class Bidder {
 
     private void sendBid(Reservation hold) {
         Bid previous = coldBidsByHoldId.remove(hold.getHoldId());
-        boolean wasDeclined = openAnnouncements.containsKey(new AnnouncementKey(hold.getOrigin(), hold.getAttemptId()));
+        boolean wasDeclined = openAnnouncements.containsKey(new AttemptKey(hold.getOrigin(), hold.getAttemptId()));
         Readiness readiness = models.estimateReadiness(hold);
         Bid bid = Bid.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(hold))

@@ -91,7 +91,7 @@ public final class Manager {
         burst = context.getAge(lastStartNanos) < BURST_GAP;
         lastStartNanos = context.getNowNanos();
         if (burst) {
-            prober.recordBurst();
+            prober.recordBurst(openOffersByAttemptId.size() + changedNegotiations.size());
         }
         changedNegotiations.add(new Negotiation(demand, context.getNowNanos(), onResult));
     }

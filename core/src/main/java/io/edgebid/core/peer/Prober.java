@@ -52,7 +52,9 @@ public final class Prober {
     private final Map<Peer, List<Runnable>> sampleListeners = new HashMap<>();
     private Set<Peer> neighbors = Set.of();
     private long neighborsNanos = Timing.NEVER;
-    private long burstNanos = Timing.NEVER;
+    /** How many reports the next tick may request. */
+    private int reportBudget;
+
     private long demandNanos = Timing.NEVER;
     private long tickNanos = Timing.NEVER;
     private int nextIndex;
@@ -105,17 +107,21 @@ public final class Prober {
         for (int visited = 0; visited < candidates.size() && probeCount < MAX_PROBES_PER_TICK; visited++) {
             nextIndex = (nextIndex + 1) % candidates.size();
             Peer peer = candidates.get(nextIndex);
-            boolean reportDue = isReportDue(peer);
+            boolean reportDue = probeCount < reportBudget && isReportDue(peer);
             if (reportDue || isDue(peer, pendingLimitsNanos)) {
                 sendProbe(peer, reportDue || neighbors.contains(peer));
                 probeCount++;
             }
         }
+        reportBudget = 0;
     }
 
-    /** Notes that this site is announcing a burst, during which every candidate's load report is kept fresh. */
-    public void recordBurst() {
-        burstNanos = context.getNowNanos();
+    /**
+     * Notes a negotiation within a burst, so that the next tick refreshes old load reports. Each of the
+     * {@code openOfferCount} announcements is about to fetch one, and takes the turn of a probe (journal/commit-path.md).
+     */
+    public void recordBurst(int openOfferCount) {
+        reportBudget = MAX_PROBES_PER_TICK - openOfferCount;
     }
 
     /** Notes that no candidate within {@code limitNanos} is likely to have room for {@code demand}. */
@@ -164,8 +170,7 @@ public final class Prober {
     }
 
     private boolean isReportDue(Peer peer) {
-        return context.getAge(burstNanos) < Timing.BURST_DURATION
-                && context.getAge(peer.getLoad().getReportNanos()) >= WATCHED_INTERVAL
+        return context.getAge(peer.getLoad().getReportNanos()) >= WATCHED_INTERVAL
                 && peer.getSilenceNanos(context.getNowNanos()) == 0;
     }
 
@@ -194,9 +199,9 @@ public final class Prober {
     }
 
     private long getSteadyInterval() {
-        // One probe per tick, however many candidates there are.
+        // At most four probes a second, however many candidates there are.
         return Math.max(
-                WATCHED_INTERVAL, Timing.TICK_INTERVAL * peers.getCandidates().size());
+                WATCHED_INTERVAL, WATCHED_INTERVAL * peers.getCandidates().size() / NEIGHBOR_COUNT);
     }
 
     private void sendSpacedProbe(Peer peer) {

@@ -1,5 +1,7 @@
 package io.edgebid.node.http;
 
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.Shortage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.api.ApiHeaders;
@@ -39,7 +41,7 @@ final class ApiWarmUp implements NodeService {
             .build();
     private static final Answer REFUSED = Answer.newBuilder()
             .setOutcome(Outcome.OUTCOME_REFUSED)
-            .addCandidates(CandidateView.getDefaultInstance())
+            .addCandidates(CandidateView.newBuilder().setRttMs(1.25).setShortage(Shortage.newBuilder().setResource(DeclineReason.DECLINE_REASON_MEMORY)))
             .build();
 
     private ApiWarmUp() {}

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the committed ledger, and tells its node when it starts and stops leading. */
 final class LedgerReplica implements Replica {
     /** Nothing waits for a follower's ledger, whereas a commit waits for its acknowledgement (journal/burst-cpu.md). */
-    private static final long FOLLOWER_APPLY_DELAY = Timing.fromMillis(500);
+    private static final long FOLLOWER_APPLY_DELAY = Timing.BURST_DURATION;
 
     /** Bounds the work that a failover or an acknowledgement can wait for. */
     private static final int MAX_DEFERRED_BYTES = 128 << 10;

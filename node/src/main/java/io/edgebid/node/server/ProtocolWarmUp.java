@@ -195,9 +195,12 @@ final class ProtocolWarmUp implements EventLoop {
         public void send(NodeId destination, Frame frame) {
             try {
                 Frame parsed = Frame.parseFrom(frame.toByteArray());
-                schedule(
-                        Timing.fromMillis(0.1),
-                        () -> requireNonNull(nodes.get(destination)).receive(sender, parsed, nanoTime()));
+                Runnable deliver = () -> requireNonNull(nodes.get(destination)).receive(sender, parsed, nanoTime());
+                schedule(Timing.fromMillis(0.1), deliver);
+                if (parsed.hasRequest()) {
+                    // A gateway repeats the requests of a slow burst. This copy meets the original in the leader's table.
+                    schedule(Timing.fromMillis(0.2), deliver);
+                }
             } catch (InvalidProtocolBufferException e) {
                 throw new IllegalStateException("a serialized frame does not parse", e);
             }
