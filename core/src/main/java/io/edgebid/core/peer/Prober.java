@@ -57,6 +57,8 @@ public final class Prober {
 
     private long demandNanos = Timing.NEVER;
     private long tickNanos = Timing.NEVER;
+    private long turnNanos = Timing.NEVER;
+    private int turnIndex;
     private int nextIndex;
 
     public Prober(
@@ -76,9 +78,9 @@ public final class Prober {
     public void start() {
         for (Peer peer : peers.getPeers()) {
             sendProbe(peer);
-            // Spreads the later probes over the interval.
-            peer.setProbeNanos(context.getNowNanos() - context.getRandom().nextLong(getSteadyInterval()));
         }
+        // Otherwise sites that start together would all probe the same one.
+        turnIndex = context.getRandom().nextInt(Math.max(1, peers.getCandidates().size()));
     }
 
     public void tick() {
@@ -114,6 +116,7 @@ public final class Prober {
             }
         }
         reportBudget = 0;
+        probeNextInTurn(candidates);
     }
 
     /**
@@ -191,17 +194,24 @@ public final class Prober {
         if (limitNanos != null && limitNanos < rtt.getUpperBoundNanos()) {
             return Timing.isDueAtTick(age, Timing.REPLY_TIMEOUT);
         }
-        return age >= getSteadyInterval() || (age >= WATCHED_INTERVAL && (rtt.isWide() || isWatched(peer)));
+        return age >= WATCHED_INTERVAL && (rtt.isWide() || isWatched(peer));
     }
 
     private boolean isWatched(Peer peer) {
         return neighbors.contains(peer) || context.getLedger().getTasks().hasTasksAt(peer.getId());
     }
 
-    private long getSteadyInterval() {
-        // At most four probes a second, however many candidates there are.
-        return Math.max(
-                WATCHED_INTERVAL, WATCHED_INTERVAL * peers.getCandidates().size() / NEIGHBOR_COUNT);
+    /** Probes every candidate in turn, at most as often as all neighbors together, however many there are. */
+    private void probeNextInTurn(List<Peer> candidates) {
+        if (candidates.isEmpty() || context.getAge(turnNanos) < WATCHED_INTERVAL / NEIGHBOR_COUNT) {
+            return;
+        }
+        turnNanos = context.getNowNanos();
+        turnIndex = (turnIndex + 1) % candidates.size();
+        Peer peer = candidates.get(turnIndex);
+        if (context.getAge(peer.getProbeNanos()) >= WATCHED_INTERVAL) {
+            sendProbe(peer);
+        }
     }
 
     private void sendSpacedProbe(Peer peer) {

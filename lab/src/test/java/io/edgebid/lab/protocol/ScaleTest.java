@@ -1,5 +1,9 @@
 package io.edgebid.lab.protocol;
 
+import io.edgebid.core.proto.Outcome;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
+import io.edgebid.core.peer.Prober;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static java.util.stream.Collectors.counting;
@@ -59,6 +63,44 @@ class ScaleTest extends AbstractProtocolTest {
         assertThat(countForSameBurst).isBetween(4.0, 4.5);
         // An origin learns which 5 other sites are shedding sooner than which 23, so it gets fewer declines.
         assertThat(countForScaledBurst).isBetween(4.0, countAt30Sites + 0.6);
+    }
+
+    @Test
+    void idleSiteSendsAtMostEightProbesASecond() {
+        city = CityFixture.builder()
+                .addSites(createIds("site", 60).toArray(String[]::new))
+                .startCity();
+        city.advanceMillis(2_000);
+        FrameCapture probes = city.recordFrames(hasMessage(SiteMessage::hasProbe));
+
+        city.advanceMillis(10_000);
+
+        // Four to the neighbors, and four to all others.
+        assertThat(probes.listMessages().stream().filter(SiteMessage::hasProbe).count())
+                .isBetween(6L * 60 * 10, 8L * 60 * 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, true", "1, false"})
+    void burstRequestsLoadReportsUnlessItsAnnouncementsFetchThem(double durationMillis, boolean requested) {
+        List<String> sites = createIds("site", 60);
+        String origin = sites.getFirst();
+        city = CityFixture.builder()
+                .addSite(origin, 3, 16)
+                .addSites(sites.stream().skip(1).toArray(String[]::new))
+                .startCity();
+        placeTasks(origin, origin, 40, origin);
+        city.advanceMillis(3_000);
+        FrameCapture probes = city.recordFrames(isFrom(origin));
+
+        assertThat(offloadAllTasks(List.of(origin), 40, durationMillis)).allMatch(answer -> answer.getOutcome() == Outcome.OUTCOME_PLACED);
+        city.advanceMillis(1_000);
+
+        long requestCount = probes.listMessages().stream()
+                .filter(message -> message.getProbe().getReportRequested())
+                .count();
+        // The neighbors are always asked.
+        assertThat(requestCount > 2 * Prober.NEIGHBOR_COUNT).as("%d requests", requestCount).isEqualTo(requested);
     }
 
     /** The managers' 120 tasks can reach only a near site with 21 slots and a far one with 99. */
