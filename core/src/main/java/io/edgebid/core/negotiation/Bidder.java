@@ -1,9 +1,9 @@
 package io.edgebid.core.negotiation;
 
-import io.edgebid.core.ledger.AttemptKey;
 import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.AttemptKey;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Formats;

@@ -80,7 +80,8 @@ public final class Prober {
             sendProbe(peer);
         }
         // Otherwise sites that start together would all probe the same one.
-        turnIndex = context.getRandom().nextInt(Math.max(1, peers.getCandidates().size()));
+        turnIndex =
+                context.getRandom().nextInt(Math.max(1, peers.getCandidates().size()));
     }
 
     public void tick() {

@@ -1,10 +1,7 @@
 package io.edgebid.lab.protocol;
 
-import io.edgebid.core.proto.Outcome;
-import static io.edgebid.lab.simulation.CityFixture.isFrom;
-import io.edgebid.core.peer.Prober;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -12,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.peer.Prober;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Herding and message growth: how the textbook contract net fails in a large city. */
@@ -93,14 +93,17 @@ class ScaleTest extends AbstractProtocolTest {
         city.advanceMillis(3_000);
         FrameCapture probes = city.recordFrames(isFrom(origin));
 
-        assertThat(offloadAllTasks(List.of(origin), 40, durationMillis)).allMatch(answer -> answer.getOutcome() == Outcome.OUTCOME_PLACED);
+        assertThat(offloadAllTasks(List.of(origin), 40, durationMillis))
+                .allMatch(answer -> answer.getOutcome() == Outcome.OUTCOME_PLACED);
         city.advanceMillis(1_000);
 
         long requestCount = probes.listMessages().stream()
                 .filter(message -> message.getProbe().getReportRequested())
                 .count();
         // The neighbors are always asked.
-        assertThat(requestCount > 2 * Prober.NEIGHBOR_COUNT).as("%d requests", requestCount).isEqualTo(requested);
+        assertThat(requestCount > 2 * Prober.NEIGHBOR_COUNT)
+                .as("%d requests", requestCount)
+                .isEqualTo(requested);
     }
 
     /** The managers' 120 tasks can reach only a near site with 21 slots and a far one with 99. */

@@ -1,7 +1,5 @@
 package io.edgebid.node.http;
 
-import io.edgebid.core.proto.DeclineReason;
-import io.edgebid.core.proto.Shortage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.api.ApiHeaders;
@@ -12,9 +10,11 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RequestError;
 import io.edgebid.core.proto.ShedResult;
+import io.edgebid.core.proto.Shortage;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.node.config.TokenFile;
@@ -41,7 +41,9 @@ final class ApiWarmUp implements NodeService {
             .build();
     private static final Answer REFUSED = Answer.newBuilder()
             .setOutcome(Outcome.OUTCOME_REFUSED)
-            .addCandidates(CandidateView.newBuilder().setRttMs(1.25).setShortage(Shortage.newBuilder().setResource(DeclineReason.DECLINE_REASON_MEMORY)))
+            .addCandidates(CandidateView.newBuilder()
+                    .setRttMs(1.25)
+                    .setShortage(Shortage.newBuilder().setResource(DeclineReason.DECLINE_REASON_MEMORY)))
             .build();
 
     private ApiWarmUp() {}

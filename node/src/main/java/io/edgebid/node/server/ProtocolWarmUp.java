@@ -198,7 +198,8 @@ final class ProtocolWarmUp implements EventLoop {
                 Runnable deliver = () -> requireNonNull(nodes.get(destination)).receive(sender, parsed, nanoTime());
                 schedule(Timing.fromMillis(0.1), deliver);
                 if (parsed.hasRequest()) {
-                    // A gateway repeats the requests of a slow burst. This copy meets the original in the leader's table.
+                    // A gateway repeats the requests of a slow burst. This copy meets the original in the leader's
+                    // table.
                     schedule(Timing.fromMillis(0.2), deliver);
                 }
             } catch (InvalidProtocolBufferException e) {
