@@ -59,6 +59,30 @@ A follower syncs on the loop while its disk is that fast. So a sudden stall of a
 A follower acknowledges an entry, and a leader counts its own copy, only once it is durable. Withheld acknowledgements end with their term.
 Full collections and the installation of a snapshot still block the loop ([stalls](stalls.md)).
 
+## Probes outnumbered the negotiation
+
+The run record counts envelopes per 100 ms. In the first 0.7 s of `herding`, negotiations and handovers sent 4,963, and everything else 8,124.
+Nearly all of those were probes and their replies, from two sources:
+
+- Each origin asked all 119 sites for a load report, 24 a tick, until 1 s after its last request. The reports came too late for a burst of 200 ms,
+  and an origin that had finished flooded those that had not. Now only a tick that follows a new negotiation asks, and each open announcement replaces one probe.
+- Every site probed one unwatched candidate per tick. Those samples only reveal a link that has become faster, since each bid is verified afresh.
+  Now it is one in three ticks. A longer interval per site was tried first, but sites that are measured together then fall due together.
+
+| One run each, 360 processes | Other envelopes in the first 0.7 s | Per 100 ms before the burst |
+|---|---|---|
+| Before | 8,124 | 530 to 730 |
+| After, with the longer interval | 3,257 | 120 to 220 |
+
+The simulated waits and shares of `stadium`, `herding`, `planetlab` and the machine faults did not change beyond their seeds' spread (three seeds each).
+
+**Cold code.** A gateway repeats a request after 400 ms, and the first `equals` of a record links a chain of method handles. So each slow origin paid
+that once, as did each that serialized its first shortage. With both in the warm-up, 90 nodes compiled 347 methods in the first 0.5 s instead of 696 and 933.
+Followers now apply entries 1 s late instead of 0.5 s, which was the tail of the burst. The waits of these changes were not timed apart.
+
+**What remains** is the largest origins. The leader with 510 requests needs about 0.3 s of processor time and gets a quarter to a half of a core, so
+bids wait in its sockets for up to 300 ms. Small origins finish 100 to 250 ms sooner. Its one young collection took 32 ms, so that is not the cause.
+
 ## Past saturation
 
 Nine cities of `--shape sustained --sites 12` ran side by side, each on 3 cores, with no idle time and a leader's syncs on their own thread. They shared one disk.

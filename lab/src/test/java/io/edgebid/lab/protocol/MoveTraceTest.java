@@ -161,11 +161,14 @@ class MoveTraceTest extends AbstractCutoverTest {
         city.sendDrainRequest(SPARE, DrainRequest.newBuilder().setDraining(false));
         startTrace();
 
+        // The origin's last report of the spare site still shows the drain, so it asks both.
         assertTrace("""
                 host > origin: status suspended, epoch 0, failed
                 origin > host: release
+                origin > host: announcement
                 origin > spare: announcement
                 spare: hold capacity
+                host > origin: decline
                 spare > origin: bid, accepted
                 origin > spare: prepare revision 1
                 spare: commit capacity
