@@ -150,7 +150,8 @@ final class HostInstructor {
         if (grant == null) {
             return;
         }
-        if (peers.getPeer(host).hasFormat(Formats.RELEASE_0_3)) {
+        // A new leader may not have heard the format of a winner, but only one of release 0.4.0 gets revisions.
+        if (prepare.getRevision() != 0 || peers.getPeer(host).hasFormat(Formats.RELEASE_0_3)) {
             context.send(host, SiteMessage.newBuilder().setPrepare(prepare.setLease(grant)));
         } else if (task.hasPreparation()) {
             // Release 0.2.0 reaches the same state by these three, since it starts nothing that names no lease.

@@ -2,6 +2,8 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
+import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
@@ -10,6 +12,7 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainView;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,29 @@ class AutomaticCutoverTest extends AbstractCutoverTest {
         assertThat(city.getTask(ORIGIN, TASK).hasMove()).isTrue();
 
         assertPreparing(city.recallTask(ORIGIN, TASK), ORIGIN);
+    }
+
+    @Test
+    void leaderThatHasNotHeardFromTheWinnerContinuesADrain() {
+        startGuest();
+        city.interceptFrames(sent -> sent.frame().hasLeaderNotice());
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(1000);
+        city.listNodes(ORIGIN).stream()
+                .filter(node -> !node.equals(city.getLeader(ORIGIN)))
+                .toList()
+                .forEach(node -> {
+                    node.kill();
+                    node.restart(DiskState.INTACT);
+                    city.advanceMillis(1000);
+                });
+        CityFixture.FrameCapture replies = city.interceptFrames(isFrom(SPARE).and(isTo(ORIGIN)));
+
+        city.getLeader(ORIGIN).kill();
+        city.advanceMillis(500);
+        replies.stopCapture();
+
+        assertThat(awaitGapMillis(2, 20_000)).isLessThan(2 * MAX_GAP_MILLIS);
     }
 
     @Test
