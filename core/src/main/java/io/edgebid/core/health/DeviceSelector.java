@@ -84,7 +84,8 @@ public final class DeviceSelector {
             return false;
         }
         if (!chosen.equals(current)) {
-            reservation.setId(context.generateId());
+            // A preparation on the previous devices has slots that others may now get.
+            reservation.setId(context.generateId()).clearPreparationRevision();
         }
         candidate.assignDevices(reservation, chosen);
         return true;

@@ -31,6 +31,7 @@ final class PreparationTable {
         final long targetHoldId;
 
         final int machine;
+        final List<String> deviceIds;
         long revision;
         long sentNanos = Timing.NEVER;
         /** The worker's. Its failure is final. */
@@ -40,6 +41,7 @@ final class PreparationTable {
             this.holdId = holdId;
             this.targetHoldId = target.getHoldId();
             this.machine = target.getMachine();
+            this.deviceIds = List.copyOf(target.getDeviceIdsList());
         }
 
         boolean hasFailed() {
@@ -204,14 +206,14 @@ final class PreparationTable {
         }
     }
 
-    /** Returns whether the task has capacity on the entry's machine, and has not started there. */
+    /** Returns whether the task has capacity on the entry's machine and devices, and has not started there. */
     private boolean isNeeded(Entry entry) {
         Reservation reservation = reservations.findByHoldId(entry.holdId);
         if (reservation == null || !ReservationTable.isCommitment(reservation)) {
             return false;
         }
         return reservation.getMachine() == entry.machine
-                ? executions.findProgress(reservation) == null
+                ? executions.findProgress(reservation) == null && entry.deviceIds.equals(reservation.getDeviceIdsList())
                 : entry.targetHoldId != entry.holdId && reservations.findByHoldId(entry.targetHoldId) != null;
     }
 }

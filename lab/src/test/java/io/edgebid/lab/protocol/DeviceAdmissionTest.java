@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Device;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
@@ -226,6 +227,25 @@ class DeviceAdmissionTest {
         assertThat(List.of("one", "two", "three", "four"))
                 .allMatch(id -> city.listExecutions(id).size() == 1
                         && city.getTask("a", id).getLastFailure().isEmpty());
+    }
+
+    @Test
+    void preparationEndsWhenItsTaskGetsOtherDevices() {
+        city = CityFixture.builder()
+                .addSite(createSite(1, createDevices(2, 1)).withPolicy(SitePolicy.NONE.withCacheFraction(0)))
+                .addSite("b", 3, 2)
+                .startCity();
+        city.submitTask("b", createTask("moved").setAcceleratorSlots(2).setMemoryMib(12_288));
+        city.advanceMillis(4000);
+        assertThat(city.offloadTask("b", "moved").getPreparing()).isTrue();
+        redeclare(createDevices(1, 2));
+        city.interceptFrames(sent -> sent.frame().getWorkerCommand().getStartsList().stream()
+                        .anyMatch(start -> start.getSpec().getId().equals("moved")))
+                .awaitFrame();
+
+        assertThat(place("other", 1)).containsExactly("gpu-0");
+
+        assertThat(city.getTask("a", "other").getLastFailure()).isEmpty();
     }
 
     @Test
