@@ -70,13 +70,23 @@ A preparation cannot hide a load that is longer than its deadline, so such a tas
 | 536, 418 | After a machine's slots were lowered, a task was started on slots that another task's preparation had, and failed twice | The test before a start counts preparations, and the task goes elsewhere |
 | 25137 | A preparation loaded its model beside a killed execution that still had its memory (P1) | It waits for that execution's end, as a start does |
 | 19309, 27362, 28115 | A site above its watermark never shed a task that could leave. It chose a larger or more important one, which its guests then protected | Tasks that are protected in any case are no candidates |
+| 37053 | A new leader that had not heard the winner's format sent it the messages for release 0.2.0. They gave the reservation an epoch, so it ignored each later revision, and a drain waited 600 s | A prepare with a revision is always sent as such |
+| 48890 | After a change of the device list, a winner got other devices, and its preparation kept slots that another task was given | The preparation ends when its devices change |
 | | An offload that replaced a drain's preparation was refused if that winner had the only room. The announcement waits for no commit, so it overtook the release | The move waits for the winner's reply to the release, which also brings a new load report |
 | | A `PUT` that was then refused had already dropped the winner of an acknowledged update | That winner is dropped once the later update has one. So the later one needs room beside it |
 
 Giving the drain's winner to the offload would have kept its progress. It was rejected on paper: a winner's round trip must be sampled after the request.
 
-Two seeds failed through errors of the checker:
+## Errors of the checks that seeds found
 
-- **15607, `admission_before_expiry`.** A leader with a stalled disk appended the commit of a hold after 1.0 s, and one follower stored it. The third voter's disk had stalled too,
-  so the entry was applied after 3.05 s. No protocol can withdraw such an entry. The rule excused it for an open request, and now does for an owed move too.
-- **11011, `source_release_late`.** The task's way back was admitted in the entry that released its source, and the check took that commitment for the old one.
+| Seed | Rule | What the check had missed |
+|---|---|---|
+| 15607 | `admission_before_expiry` | A leader with a stalled disk appended the commit of a hold after 1.0 s, and one follower stored it. The third voter's disk had stalled too, so it was applied after 3.05 s. No protocol can withdraw such an entry. The exception for an open request now covers an owed move |
+| 80316 | `admission_before_expiry` | A paused leader resumed without a quorum, and appended a hold before it stepped down. The monitor now counts it as a leader then |
+| 11011 | `source_release_late` | The task's way back was admitted in the entry that released its source |
+| 94262 | `source_release_late` | The task was back at its source before the offload's delayed answer arrived |
+| 69420 | `source_release_late` | The origin was paused from before the task's first reservation until after the deadline |
+| 86045, 106090 | `refused_offload_moved` | The task had stopped for the offload, and the machine got a new device list. A task from before the list may be on any device, so none was certain to have room. The exception for lowered slots now covers this |
+| 83885 | `watermark_exceeded` | A second return, admitted in the entry that released the first, was taken for a new id of the first |
+| 85891 | `move_without_cause` | The host had already committed capacity to move the task to another machine |
+| 62788 | `move_overdue` | The guests that protected the task were missing from the history |

@@ -1,6 +1,8 @@
 package io.edgebid.lab.check;
 
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.record.RunMetadata.Redeclaration;
 import io.edgebid.lab.record.RunRecord;
@@ -47,7 +49,7 @@ final class Declarations {
 
     /**
      * Returns whether the execution's machine, between its end and {@code untilUs}, had more slots committed than it still
-     * declared. A restart there would have needed a slot that the operator had withdrawn.
+     * declared, or than any of its new devices has. A restart there would have needed a slot that the operator had withdrawn.
      */
     boolean lacksSlotsToRestart(Execution execution, long untilUs, List<Reservation> siteReservations) {
         Redeclaration change = changesBySite.get(execution.site());
@@ -55,15 +57,34 @@ final class Declarations {
             return false;
         }
         long timeUs = Math.max(execution.endUs(), change.startUs());
-        return siteReservations.stream()
-                        .filter(reservation -> reservation.isOnMachineOf(execution)
-                                && new Interval(reservation.getStartUs(), reservation.getEndUs()).contains(timeUs))
-                        .mapToLong(reservation -> reservation.line().acceleratorSlots())
-                        .sum()
-                > getFinalDeclaration(directory.getSite(execution.site()))
-                        .machines()
-                        .get(execution.machine())
-                        .acceleratorSlots();
+        Machine machine = getFinalDeclaration(directory.getSite(execution.site()))
+                .machines()
+                .get(execution.machine());
+        List<LedgerLine> lines = siteReservations.stream()
+                .filter(reservation -> reservation.isOnMachineOf(execution)
+                        && new Interval(reservation.getStartUs(), reservation.getEndUs()).contains(timeUs))
+                .map(Reservation::line)
+                .toList();
+        if (lines.stream().mapToLong(LedgerLine::acceleratorSlots).sum() > machine.acceleratorSlots()) {
+            return true;
+        }
+        // A task that started under another list of devices may be on any of them.
+        List<String> deviceIds = machine.listDevices().stream().map(Device::id).toList();
+        long requiredSlotCount = lines.stream()
+                .filter(line -> line.task().equals(execution.task())
+                        || line.listDevices().isEmpty()
+                        || !deviceIds.containsAll(line.listDevices()))
+                .mapToLong(LedgerLine::acceleratorSlots)
+                .sum();
+        return lines.size() > 1
+                && !deviceIds.isEmpty()
+                && machine.listDevices().stream().allMatch(device -> device.slots() < requiredSlotCount)
+                && !machine.listDevices()
+                        .equals(directory
+                                .getSite(execution.site())
+                                .machines()
+                                .get(execution.machine())
+                                .listDevices());
     }
 
     /** A reload starts a new term, as a failover does. */

@@ -61,19 +61,18 @@ public final class DueMoves {
 
     /** Guests do not make a site shed its own task of a higher priority. */
     private Resources sumLowerGuests(Submit own) {
-        Resources sum = Resources.ZERO;
-        for (TaskTimeline task : run.getTasks()) {
-            Submit guest = task.findSubmit();
-            if (guest != null
-                    && !guest.site().equals(own.site())
-                    && guest.getPriority() < own.getPriority()
-                    && task.reservations().stream()
-                            .anyMatch(reservation ->
-                                    reservation.site().equals(own.site()) && reservation.isCommittedDuring(end))) {
-                sum = sum.plus(guest.getResources());
-            }
-        }
-        return sum;
+        return run.getReservations(own.site()).stream()
+                .filter(reservation -> reservation.isCommittedDuring(end)
+                        && !own.site().equals(reservation.line().origin())
+                        && findPriority(reservation.line().task()) < own.getPriority())
+                .map(reservation -> Reservation.getResources(reservation.line()))
+                .reduce(Resources.ZERO, Resources::plus);
+    }
+
+    /** The history lacks the tasks with which a random run's outage phase begins, which have the lowest priority. */
+    private int findPriority(String taskId) {
+        Submit submit = run.getTask(taskId).findSubmit();
+        return submit == null ? 0 : submit.getPriority();
     }
 
     /** Each pending task with a higher priority may have claimed one machine, at one of the sites. */

@@ -33,7 +33,10 @@ public record Move(
             if (!reservation.isHold()
                     && !reservation.isForwarding()
                     && reservation.site().equals(target.site())
-                    && reservation.getStartUs() <= target.startUs() + clockErrorUs) {
+                    && reservation.getStartUs() <= target.startUs() + clockErrorUs
+                    // Or it is the capacity to which the host is about to move the task.
+                    && (reservation.isOnMachineOf(target)
+                            || reservation.getEndUs() <= target.startUs() + clockErrorUs)) {
                 admission = Reservation.isReplacedBy(previousEnd, reservation.line()) ? admission : reservation;
                 previousEnd = reservation.endLine();
             }

@@ -41,6 +41,7 @@ public record Reservation(
     static boolean isReplacedBy(@Nullable LedgerLine previous, LedgerLine line) {
         return previous != null
                 && previous.event() == CapacityChange.Kind.RELEASE
+                && line.event() == CapacityChange.Kind.COMMIT
                 && previous.machine() != null
                 && previous.cause() == line.cause()
                 && isSameTaskAndEntry(previous, line);

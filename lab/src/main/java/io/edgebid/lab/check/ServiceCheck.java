@@ -51,6 +51,7 @@ record ServiceCheck(RunIndex run, Consumer<Violation> violations) {
         Interval move = new Interval(offload.scheduledUs(), deadlineUs);
         if (Math.min(releaseUs, run.getEndUs()) > deadlineUs
                 && !new OwedMove(task, offload, run.getClockErrorUs()).mayBeReplaced(run, deadlineUs)
+                && !run.isDisrupted(submit.site(), submit.site(), move)
                 && task.reservations().stream()
                         .filter(reservation ->
                                 move.overlaps(new Interval(reservation.getStartUs(), reservation.getEndUs())))

@@ -1,6 +1,7 @@
 package io.edgebid.lab.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
@@ -58,6 +59,9 @@ public record TaskTimeline(
         return executions.reversed().stream()
                 .filter(execution -> !(request.event() instanceof Submit)
                         && execution.startUs() < requireNonNull(request.answer().answeredUs())
+                        // The task may have moved on before a delayed answer arrived.
+                        && execution.fencingToken()
+                                < requireNonNullElse(request.answer().fencingToken(), Long.MAX_VALUE)
                         && !execution.site().equals(request.answer().host()))
                 .findFirst();
     }

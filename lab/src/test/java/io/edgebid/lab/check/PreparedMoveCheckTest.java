@@ -1,5 +1,6 @@
 package io.edgebid.lab.check;
 
+import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,18 @@ class PreparedMoveCheckTest extends CheckerFixture {
                 .extracting(Violation::rule)
                 .filteredOn(rule -> rule == Rule.SOURCE_RELEASE_LATE)
                 .hasSize(expectedCount);
+    }
+
+    @Test
+    void acceptsAnOffloadThatWaitedForItsPausedOrigin() {
+        record.addSitePause(ORIGIN, 500, 20_000)
+                .addSubmit(600, "a", createPlaced(20_010, ORIGIN, true))
+                .addRun("a", ORIGIN, 0, 20_005, 20_020, Reason.SUSPENDED)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPlaced(20_040, HOST, true))
+                .addRun("a", HOST, 0, 20_030, END_MS, null);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .doesNotContain(Rule.SOURCE_RELEASE_LATE);
     }
 
     @Test

@@ -36,6 +36,7 @@ final class QuorumMonitor implements SimulationListener {
     private long startUs;
     private long lastFaultUs;
     private long leaderEndUs;
+    private List<SimulatedNode> pausedLeaders = List.of();
 
     QuorumMonitor(SimulatedCity city, String site, ProcessFaults faults, Consumer<QuorumOutage> onOutage) {
         this.city = city;
@@ -99,14 +100,19 @@ final class QuorumMonitor implements SimulationListener {
         if (!polling) {
             return;
         }
-        if (city.findLeader(site).isPresent()) {
+        // A leader that resumes handles its queued input before it steps down.
+        if (city.findLeader(site).isPresent() || pausedLeaders.stream().anyMatch(SimulatedNode::isRunning)) {
             leaderEndUs = nowUs + POLL_INTERVAL_NANOS / 1000;
         }
+        pausedLeaders = nodes.stream()
+                .filter(node -> !node.isRunning() && node.getStatus().leader())
+                .toList();
         city.getEvents().schedule(POLL_INTERVAL_NANOS, this::pollSite);
     }
 
     private void endOutage() {
         polling = false;
+        pausedLeaders = List.of();
         onOutage.accept(
                 new QuorumOutage(site, startUs, leaderEndUs, city.getEvents().getNowUs()));
     }

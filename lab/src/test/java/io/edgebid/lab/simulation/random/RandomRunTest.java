@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomRunTest {
     @Test
@@ -20,6 +22,13 @@ class RandomRunTest {
 
         assertThat(failures).isEmpty();
         assertThat(runCounts.values()).filteredOn(count -> count > 0).hasSizeGreaterThan(runCounts.size() * 3 / 4);
+    }
+
+    /** Each of these runs failed a check although it kept the promises. */
+    @ParameterizedTest
+    @ValueSource(longs = {62_788, 80_316, 83_885, 85_891, 86_045, 94_262})
+    void rareRunPasses(long seed) {
+        assertThat(RandomRun.simulateSeed(seed, _ -> {}).failures()).isEmpty();
     }
 
     @Test
