@@ -20,7 +20,7 @@ public final class NodeSelector {
     private static final long SPREAD_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Applies while the node answers other requests: the site is slow, and a duplicate would only add load. */
-    private static final long SLOW_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    static final long SLOW_ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
     // A token bucket. Duplicating every open request would keep an overloaded site overloaded.
     private static final int DUPLICATE_BURST_COUNT = 16;

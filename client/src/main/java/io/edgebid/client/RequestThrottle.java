@@ -18,7 +18,7 @@ final class RequestThrottle {
     private static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(150);
 
     /** Enough requests to share the site's commits, and to raise the limit again after a stall. */
-    static final int MIN_OPEN_COUNT = 16;
+    static final int MIN_OPEN_COUNT = 24;
 
     /** A burst of this length is sent whole. */
     private static final long BURST_ALLOWANCE_NANOS = MILLISECONDS.toNanos(200);
@@ -103,9 +103,14 @@ final class RequestThrottle {
                 .forEach(this::sendRequest);
     }
 
-    /** Records that a node of the site has reported a shortage of processor time. */
+    /** Records that a node of the site has shown a shortage of processor time. */
     void recordBusy() {
         busyEndNanos = scheduler.nanoTime() + BUSY_RETENTION_NANOS;
+    }
+
+    /** Returns whether a new request would have to wait, unless it is part of a burst. */
+    boolean isLimiting() {
+        return isAtLimit() && scheduler.nanoTime() - busyEndNanos < 0;
     }
 
     private boolean isAtLimit() {
@@ -117,7 +122,7 @@ final class RequestThrottle {
     }
 
     private void sendWaitingRequests() {
-        while (!waiting.isEmpty() && !(isAtLimit() && scheduler.nanoTime() - busyEndNanos < 0)) {
+        while (!waiting.isEmpty() && !isLimiting()) {
             sendRequest(waiting.last());
         }
     }

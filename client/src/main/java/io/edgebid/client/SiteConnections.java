@@ -50,6 +50,16 @@ final class SiteConnections implements FailureDetector.Environment {
     }
 
     @Override
+    public void onLatePing() {
+        throttle.recordBusy();
+    }
+
+    @Override
+    public boolean isSaturated() {
+        return throttle.isLimiting();
+    }
+
+    @Override
     public void sendPing(int nodeIndex) {
         nodes.get(nodeIndex).sendPing();
     }

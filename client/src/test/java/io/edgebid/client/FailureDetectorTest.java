@@ -23,7 +23,34 @@ class FailureDetectorTest implements FailureDetector.Environment {
     private long timerCount;
     private long roundTripMs = 1;
     private boolean leaderPaused;
+    private boolean saturated;
     private int pingCount;
+    private int latePingCount;
+
+    @Test
+    void waitsLongerForASaturatedLeader() {
+        saturated = true;
+        TestCall call = startCallsAndPauseLeader(1).getFirst();
+        advanceTime(800);
+        assertThat(call.attemptedNodes).containsExactly(0);
+        assertThat(new TestCall().attemptedNodes).containsExactly(0);
+        assertThat(queries).isEmpty();
+
+        advanceTime(150);
+
+        assertThat(call.attemptedNodes).containsExactly(0, 1);
+    }
+
+    @Test
+    void reportsOnlyAPingThatWasAnsweredAfterItsTimeout() {
+        detector.recordRoundTrip(MILLISECONDS.toNanos(50));
+        detector.recordRoundTrip(MILLISECONDS.toNanos(120));
+        assertThat(latePingCount).isZero();
+
+        detector.recordRoundTrip(MILLISECONDS.toNanos(200));
+
+        assertThat(latePingCount).isOne();
+    }
 
     @Test
     void duplicatesEveryAttemptOnceTheSiteAnswersWithoutThePausedNode() {
@@ -113,6 +140,16 @@ class FailureDetectorTest implements FailureDetector.Environment {
         Timer timer = new Timer(nowNanos + delayNanos, timerCount++, action);
         timers.add(timer);
         return () -> timers.remove(timer);
+    }
+
+    @Override
+    public void onLatePing() {
+        latePingCount++;
+    }
+
+    @Override
+    public boolean isSaturated() {
+        return saturated;
     }
 
     @Override

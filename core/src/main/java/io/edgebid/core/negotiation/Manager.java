@@ -202,7 +202,9 @@ public final class Manager {
             }
         }
         if (accepted != null) {
-            if (accepted.bid.getReadyNanos() == 0 || !seekWarmBid(negotiation, accepted)) {
+            if (isTooSlowToStart(accepted)) {
+                refuseAsOverloaded(negotiation);
+            } else if (accepted.bid.getReadyNanos() == 0 || !seekWarmBid(negotiation, accepted)) {
                 closeOffer(accepted);
                 negotiation.trace.setWinner(accepted);
                 finish(
@@ -227,6 +229,21 @@ public final class Manager {
         } else {
             startRound(negotiation);
         }
+    }
+
+    /** A handover has three commits, and takes about twice as long as the bid's round trip, which has one. */
+    private boolean isTooSlowToStart(Offer winner) {
+        Demand demand = winner.negotiation.demand;
+        long handoverNanos = 2 * (winner.getFirstChangeNanos() - winner.announcedNanos);
+        return mayExceedHandoverBudget(demand)
+                && context.getNowNanos() + handoverNanos > demand.deadlineNanos() + Timing.HANDOVER_BUDGET;
+    }
+
+    /** It may where processor time is short, which matters only if a client waits (journal/client-throttle.md). */
+    private boolean mayExceedHandoverBudget(Demand demand) {
+        return context.getTimers().getDelay().isSaturated()
+                && !demand.isBackground()
+                && demand.cause() != MoveCause.MOVE_CAUSE_RECOVERY;
     }
 
     private static Offer chooseCheaper(@Nullable Offer best, Offer offer) {
@@ -266,14 +283,11 @@ public final class Manager {
     private void startRound(Negotiation negotiation) {
         // Slow handovers fill the sites with holds, so wide rounds would be declined, and slow them further.
         boolean throttled = isOverloaded.getAsBoolean() && negotiation.demand.cause() != MoveCause.MOVE_CAUSE_RECOVERY;
-        if (throttled && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT && !negotiation.hasUndecidedOffer()) {
-            finish(
-                    negotiation,
-                    new NegotiationResult.Refused(
-                            RefusalReason.REFUSAL_REASON_OVERLOADED,
-                            List.of(),
-                            negotiation.roundCount,
-                            negotiation.trace));
+        boolean tooLate = negotiation.roundCount > 0
+                && mayExceedHandoverBudget(negotiation.demand)
+                && context.getNowNanos() > negotiation.demand.deadlineNanos() - Timing.DECISION_DEADLINE / 2;
+        if (tooLate || (throttled && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT && !negotiation.hasUndecidedOffer())) {
+            refuseAsOverloaded(negotiation);
             return;
         }
         BidderSelector.Selection selection = selector.selectBidders(negotiation, burst);
@@ -371,6 +385,16 @@ public final class Manager {
     private void closeOffer(Offer offer) {
         offer.setState(Offer.State.CLOSED, context.getNowNanos());
         openOffersByAttemptId.remove(offer.announcement.getAttemptId());
+    }
+
+    private void refuseAsOverloaded(Negotiation negotiation) {
+            finish(
+                    negotiation,
+                    new NegotiationResult.Refused(
+                            RefusalReason.REFUSAL_REASON_OVERLOADED,
+                            List.of(),
+                            negotiation.roundCount,
+                            negotiation.trace));
     }
 
     private void finish(Negotiation negotiation, NegotiationResult result) {

@@ -280,7 +280,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 serving && joined ? null : findNotReadyReason(),
                 leadership != null,
                 blobsCopied,
-                schedulingDelay.isBusy());
+                schedulingDelay.isSaturated());
     }
 
     private Reason findNotReadyReason() {

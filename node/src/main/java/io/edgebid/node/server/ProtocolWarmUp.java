@@ -1,5 +1,6 @@
 package io.edgebid.node.server;
 
+import io.edgebid.node.replication.SnapshotInterval;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -41,6 +42,9 @@ final class ProtocolWarmUp implements EventLoop {
     /** The first is the origin. There is room for one more than a round's tasks, so some offloads are refused. */
     private static final List<Site> SITES =
             List.of(createSite("warm-up-1", 3, 1), createSite("warm-up-2", 2, 2), createSite("warm-up-3", 1, 1));
+
+    /** A node's first snapshot comes under load, where compiling its code stalls the site (journal/client-throttle.md). */
+    private static final SnapshotInterval SNAPSHOT_INTERVAL = new SnapshotInterval(256, SnapshotInterval.DEFAULT.minBytes());
 
     private static final int TASKS_PER_ROUND = 3;
     /** Long enough for a host to renew its site lease, and to load a camera's model. */
@@ -148,7 +152,7 @@ final class ProtocolWarmUp implements EventLoop {
                 nodes.put(
                         id,
                         new Node(
-                                new NodeSettings(id, directory, policy),
+                                new NodeSettings(id, directory, policy, SNAPSHOT_INTERVAL),
                                 platform,
                                 new SimulatedExecutor(this),
                                 plugin.createWarmUpObserver(site.id(), this)));
