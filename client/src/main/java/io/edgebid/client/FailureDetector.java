@@ -173,7 +173,8 @@ public final class FailureDetector {
                 setTimer(remainingNanos);
             } else if (roundTripNanos != UNMEASURED) {
                 state = State.PINGED;
-                // A saturated leader often waits that long for a core, and calls to its followers would slow its commits.
+                // A saturated leader often waits that long for a core, and calls to its followers would slow its
+                // commits.
                 setTimer(isSaturated() ? NodeSelector.SLOW_ATTEMPT_TIMEOUT_NANOS : getPingTimeoutNanos());
                 environment.sendPing(index);
             }

@@ -286,7 +286,10 @@ public final class Manager {
         boolean tooLate = negotiation.roundCount > 0
                 && mayExceedHandoverBudget(negotiation.demand)
                 && context.getNowNanos() > negotiation.demand.deadlineNanos() - Timing.DECISION_DEADLINE / 2;
-        if (tooLate || (throttled && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT && !negotiation.hasUndecidedOffer())) {
+        if (tooLate
+                || (throttled
+                        && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT
+                        && !negotiation.hasUndecidedOffer())) {
             refuseAsOverloaded(negotiation);
             return;
         }
@@ -388,13 +391,10 @@ public final class Manager {
     }
 
     private void refuseAsOverloaded(Negotiation negotiation) {
-            finish(
-                    negotiation,
-                    new NegotiationResult.Refused(
-                            RefusalReason.REFUSAL_REASON_OVERLOADED,
-                            List.of(),
-                            negotiation.roundCount,
-                            negotiation.trace));
+        finish(
+                negotiation,
+                new NegotiationResult.Refused(
+                        RefusalReason.REFUSAL_REASON_OVERLOADED, List.of(), negotiation.roundCount, negotiation.trace));
     }
 
     private void finish(Negotiation negotiation, NegotiationResult result) {

@@ -1,6 +1,5 @@
 package io.edgebid.node.server;
 
-import io.edgebid.node.replication.SnapshotInterval;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -22,6 +21,7 @@ import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.Platform;
+import io.edgebid.node.replication.SnapshotInterval;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
 import java.util.ArrayList;
@@ -44,7 +44,8 @@ final class ProtocolWarmUp implements EventLoop {
             List.of(createSite("warm-up-1", 3, 1), createSite("warm-up-2", 2, 2), createSite("warm-up-3", 1, 1));
 
     /** A node's first snapshot comes under load, where compiling its code stalls the site (journal/client-throttle.md). */
-    private static final SnapshotInterval SNAPSHOT_INTERVAL = new SnapshotInterval(256, SnapshotInterval.DEFAULT.minBytes());
+    private static final SnapshotInterval SNAPSHOT_INTERVAL =
+            new SnapshotInterval(256, SnapshotInterval.DEFAULT.minBytes());
 
     private static final int TASKS_PER_ROUND = 3;
     /** Long enough for a host to renew its site lease, and to load a camera's model. */
