@@ -37,3 +37,8 @@ Removing waste gave about a minute, and this release added more than that. So th
 (51 s), a run on several hosts (45 s), the dashboard on a real city (49 s), the planning and policy commands (28 s each),
 the installed archive (60 s) and the data of the last release (50 s). `bin/test` still runs a benchmark with faults, a
 restart of a whole site, TLS with tokens, the event commands and the counter example on real processes. It took 9:08.
+
+## Release 0.4.0
+
+`bin/test` took 19:24 on two cores of a busy host. A node's warm-up now covers prepared moves, and a random run waits for loads. Six more tests are tagged `slow`,
+which took 272 s of that: the first random seeds, the counter example, the restart of a whole site, the interrupt of a paused city, the event commands and the growth of messages.

@@ -29,6 +29,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -84,6 +85,7 @@ class CounterExampleTest {
     }
 
     @Test
+    @Tag("slow")
     void countContinuesAcrossMovesAndFaultsWithNoOverlap() throws Exception {
         checkOtherModels();
         PlacementAnswer submitted = submitTask(TASK, "counter");

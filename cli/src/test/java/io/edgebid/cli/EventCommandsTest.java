@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,7 @@ class EventCommandsTest {
     }
 
     @Test
+    @Tag("slow")
     void streamHistoryAndRefusalsSurviveTheLeader() throws Exception {
         Files.writeString(directory.resolve("city.json"), """
                 {"sites": [{"id": "a", "uplink_mbps": 100,

@@ -93,6 +93,7 @@ class RealCityTest {
     }
 
     @Test
+    @Tag("slow")
     void restartsAWholeSiteWithItsDataAndStopsNodesThatTheUserRestarted() throws Exception {
         writeScenario(List.of("a"), List.of());
         String startCommand = "cluster up --city scenario/city.json --dir city";
@@ -125,6 +126,7 @@ class RealCityTest {
     /** Sends SIGTERM, which runs the same shutdown hook as Ctrl-C: a background build inherits an ignored SIGINT. */
     @Test
     @EnabledOnOs(OS.LINUX)
+    @Tag("slow")
     void stopsPausedNodesWhenInterrupted() throws Exception {
         writeScenario(List.of("a"), List.of(new WorkloadEvent.Pause(0.0, "a", ALL), new WorkloadEvent.Heal(600_000.0)));
         Process bench = commands.startCommand("bench scenario --output run");

@@ -19,6 +19,7 @@ import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,7 @@ class ScaleTest extends AbstractProtocolTest {
     }
 
     @Test
+    @Tag("slow")
     void messagesPerRequestDoNotGrowFrom30To120Sites() {
         double countAt30Sites = measureMessagesPerRequest(30, 6);
         checkPromises();
