@@ -69,6 +69,7 @@ A preparation cannot hide a load that is longer than its deadline, so such a tas
 | 2057 | The forwarding uplink was not reserved during a preparation. If it was gone at the cutover, the acknowledged move waited for uplink | The origin commits what the task cannot lend from its own uplink with the preparation, and the rest at the cutover. Only under format 4: an older leader would take the part for the whole |
 | 536, 418 | After a machine's slots were lowered, a task was started on slots that another task's preparation had, and failed twice | The test before a start counts preparations, and the task goes elsewhere |
 | 25137 | A preparation loaded its model beside a killed execution that still had its memory (P1) | It waits for that execution's end, as a start does |
+| 34783 | A winner was committed and released within one batch. Its worker got the preparation together with the start that had taken its memory (P1) | A worker ignores a preparation that its command no longer lists |
 | 19309, 27362, 28115 | A site above its watermark never shed a task that could leave. It chose a larger or more important one, which its guests then protected | Tasks that are protected in any case are no candidates |
 | 37053 | A new leader that had not heard the winner's format sent it the messages for release 0.2.0. They gave the reservation an epoch, so it ignored each later revision, and a drain waited 600 s | A prepare with a revision is always sent as such |
 | 48890 | After a change of the device list, a winner got other devices, and its preparation kept slots that another task was given | The preparation ends when its devices change |

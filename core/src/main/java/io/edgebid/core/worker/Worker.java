@@ -187,8 +187,10 @@ public final class Worker {
             reportSender.accept(createReport(nowNanos).build());
         }
         for (Assignment assignment : command.getPreparationsList()) {
-            // The leader repeats a preparation until it is accepted.
-            if (hasLease(nowNanos) && !executions.isAwaitingKill(assignment.getMachine())) {
+            // The leader repeats a preparation until it is accepted. It may also have released one before this command left.
+            if (hasLease(nowNanos)
+                    && !executions.isAwaitingKill(assignment.getMachine())
+                    && command.getPreparedHoldIdsList().contains(assignment.getHoldId())) {
                 preparations.prepareExecution(assignment, nowNanos);
             }
         }

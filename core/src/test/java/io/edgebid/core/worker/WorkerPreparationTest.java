@@ -49,6 +49,14 @@ class WorkerPreparationTest {
     }
 
     @Test
+    void preparationThatItsOwnCommandNoLongerListsIsIgnored() {
+        worker.handleCommand(
+                createGrant(1, 0).addPreparations(createRevision(10, "a")).build(), 0);
+
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
     void modelLoadsWhileTheBlobIsFetched() {
         sendPreparation(
                 1,

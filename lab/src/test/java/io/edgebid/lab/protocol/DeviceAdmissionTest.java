@@ -245,7 +245,8 @@ class DeviceAdmissionTest {
 
         assertThat(place("other", 1)).containsExactly("gpu-0");
 
-        assertThat(city.getTask("a", "other").getLastFailure()).isEmpty();
+        city.advanceMillis(1000);
+        assertThat(city.listExecutions("other")).singleElement().matches(execution -> execution.stopReason() == null);
     }
 
     @Test
