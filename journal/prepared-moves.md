@@ -88,6 +88,23 @@ Giving the drain's winner to the offload would have kept its progress. It was re
 | 94262 | `source_release_late` | The task was back at its source before the offload's delayed answer arrived |
 | 69420 | `source_release_late` | The origin was paused from before the task's first reservation until after the deadline |
 | 86045, 106090 | `refused_offload_moved` | The task had stopped for the offload, and the machine got a new device list. A task from before the list may be on any device, so none was certain to have room. The exception for lowered slots now covers this |
+| 10855 | `refused_offload_moved` | The same, after the slots of the task's own device were lowered |
 | 83885 | `watermark_exceeded` | A second return, admitted in the entry that released the first, was taken for a new id of the first |
 | 85891 | `move_without_cause` | The host had already committed capacity to move the task to another machine |
 | 62788 | `move_overdue` | The guests that protected the task were missing from the history |
+
+## Open faults
+
+Seeds 1 to 100,000 ran on da02c3df, and two failed: 10855 and 34783 above. They were not run again after those fixes.
+Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. None of these is fixed.
+
+| Seeds | Rule | What is known |
+|---|---|---|
+| 236634, 139396 | `run_after_completion` | The task completed on an isolated or unresponsive worker, whose lease lapsed and which then lost power. In 236634 no report could have been delivered, so the check seems wrong |
+| 235672 | `task_lost` | A pending task with a limit of 15 ms was not announced to a site at 14 ms in the 10 s after that site's pause. The estimate of the round trip is suspected |
+| 134675, 163172, 173837 | `not_started_without_fault` | Not traced |
+| 138743 | `move_dropped` | Not traced |
+| 152039 | `refused_offload_moved` | Not traced |
+| 210471 | `admission_before_expiry` | Not traced |
+| 187891 | `task_view` | Not traced |
+| 193102 | `oscillation` | Not traced |

@@ -187,7 +187,8 @@ public final class Worker {
             reportSender.accept(createReport(nowNanos).build());
         }
         for (Assignment assignment : command.getPreparationsList()) {
-            // The leader repeats a preparation until it is accepted. It may also have released one before this command left.
+            // The leader repeats a preparation until it is accepted. It may also have released one before this command
+            // left.
             if (hasLease(nowNanos)
                     && !executions.isAwaitingKill(assignment.getMachine())
                     && command.getPreparedHoldIdsList().contains(assignment.getHoldId())) {

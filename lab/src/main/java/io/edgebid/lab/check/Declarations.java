@@ -49,7 +49,7 @@ final class Declarations {
 
     /**
      * Returns whether the execution's machine, between its end and {@code untilUs}, had more slots committed than it still
-     * declared, or than any of its new devices has. A restart there would have needed a slot that the operator had withdrawn.
+     * declared, in all or on the devices that the task may use. A restart there would have needed a slot that the operator had withdrawn.
      */
     boolean lacksSlotsToRestart(Execution execution, long untilUs, List<Reservation> siteReservations) {
         Redeclaration change = changesBySite.get(execution.site());
@@ -67,6 +67,15 @@ final class Declarations {
                 .toList();
         if (lines.stream().mapToLong(LedgerLine::acceleratorSlots).sum() > machine.acceleratorSlots()) {
             return true;
+        }
+        for (Device device : machine.listDevices()) {
+            List<LedgerLine> users = lines.stream()
+                    .filter(line -> line.listDevices().equals(List.of(device.id())))
+                    .toList();
+            if (users.stream().anyMatch(line -> line.task().equals(execution.task()))
+                    && users.stream().mapToLong(LedgerLine::acceleratorSlots).sum() > device.slots()) {
+                return true;
+            }
         }
         // A task that started under another list of devices may be on any of them.
         List<String> deviceIds = machine.listDevices().stream().map(Device::id).toList();

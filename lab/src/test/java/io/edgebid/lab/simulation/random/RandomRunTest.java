@@ -28,7 +28,7 @@ class RandomRunTest {
 
     /** Each of these runs failed a check although it kept the promises. */
     @ParameterizedTest
-    @ValueSource(longs = {62_788, 80_316, 83_885, 85_891, 86_045, 94_262})
+    @ValueSource(longs = {10_855, 62_788, 80_316, 83_885, 85_891, 86_045, 94_262})
     void rareRunPasses(long seed) {
         assertThat(RandomRun.simulateSeed(seed, _ -> {}).failures()).isEmpty();
     }
