@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Warm spare capacity, and bids that price the load](warm-capacity.md)
 - [Admission control and overload](admission-control.md)
 - [One admission queue, and clients last](admission-queue.md)
+- [Throttling in the client](client-throttle.md)
 - [Handover](handover.md)
 - [Preparing a move before its source stops](prepared-moves.md)
 - [A declared fleet](declared-fleet.md)

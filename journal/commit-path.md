@@ -92,5 +92,5 @@ Nine cities of `--shape sustained --sites 12` ran side by side, each on 3 cores,
 | Placed per second | 449 | 475 | 446 | 511; 482 | No report within 170 s |
 | Late answers | 103 | 2,922 | 7,795 | 12,703; 17,228 | |
 
-Each finished run also answered 126 to 338 tasks as not started, and none lost a lease. Even the lowest rate failed, and the cause was not traced.
+Each finished run also answered 126 to 338 tasks as not started, and none lost a lease. Even the lowest rate failed, for reasons [traced later](client-throttle.md).
 Cold models may fill these cities, since a task's running time now starts at its readiness.
