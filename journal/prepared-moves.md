@@ -103,8 +103,8 @@ Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven fai
 | 236634, 139396 | `run_after_completion` | The task completed on an isolated or unresponsive worker, whose lease lapsed and which then lost power. In 236634 no report could have been delivered, so the check seems wrong |
 | 235672 | `task_lost` | A pending task with a limit of 15 ms was not announced to a site at 14 ms in the 10 s after that site's pause. The estimate of the round trip is suspected |
 | 134675, 163172, 173837 | `not_started_without_fault` | Not traced |
-| 138743 | `move_dropped` | Not traced |
-| 152039 | `refused_offload_moved` | Not traced |
+| 138743 | `move_dropped` | A second offload was acknowledged before the task had started at the winner of the first. Both winners were lost, and the recovery at the first source ended the owed move |
+| 152039 | `refused_offload_moved` | The move had the cause `latency`. Whether the link was over the limit was not traced |
 | 210471 | `admission_before_expiry` | Not traced |
 | 187891 | `task_view` | Not traced |
 | 193102 | `oscillation` | Not traced |

@@ -17,6 +17,7 @@ import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.Shortage;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskView;
+import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
@@ -238,10 +239,19 @@ class DeviceAdmissionTest {
         city.submitTask("b", createTask("moved").setAcceleratorSlots(2).setMemoryMib(12_288));
         city.advanceMillis(4000);
         assertThat(city.offloadTask("b", "moved").getPreparing()).isTrue();
+        CityFixture.FrameCapture confirms = city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasConfirm));
+        confirms.awaitFrame();
+        // Either command would itself end the preparation.
+        CityFixture.FrameCapture commands = city.interceptFrames(sent -> {
+            WorkerCommand command = sent.frame().getWorkerCommand();
+            return command.getPreparationsCount() > 0
+                    || command.getStartsList().stream()
+                            .anyMatch(start -> start.getSpec().getId().equals("moved"));
+        });
         redeclare(createDevices(1, 2));
-        city.interceptFrames(sent -> sent.frame().getWorkerCommand().getStartsList().stream()
-                        .anyMatch(start -> start.getSpec().getId().equals("moved")))
-                .awaitFrame();
+        confirms.deliverFrames();
+        city.advanceMillis(50);
+        assertThat(commands.listFrames()).isNotEmpty();
 
         assertThat(place("other", 1)).containsExactly("gpu-0");
 
