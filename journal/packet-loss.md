@@ -37,4 +37,5 @@ We did not isolate why this build beats 0.1.0. Up to 11 of its 400 answers were 
 ## Slow syncs: not measured
 
 A cap of 200 disk operations a second was meant to give syncs of 40 ms. A probe then showed 10 ms for consecutive `fdatasync` calls into allocated space, and 1 ms after a pause.
-The p99 was 117, 147 and 152 ms, against 144, 154 and 168 for 0.1.0. That says nothing about the target of 400 ms with syncs of 40 ms.
+The p99 was 117, 147 and 152 ms, against 144, 154 and 168 for 0.1.0. That says nothing about the target of 400 ms with syncs of 40 ms,
+which [later runs missed](separate-hosts.md#slow-syncs-the-target-is-missed).

@@ -265,3 +265,79 @@ SIGTERM moves tasks, so a late copy can have a start whose commitment an early c
 but the rest of the ledgers was not kept. Stop every host before copying any record.
 
 The runs of `sustained` failed on a wrong path in our script and were not repeated, so the rate on separate hosts is still unknown.
+
+## Repeated on da02c3df, with prepared moves and syncs beside the event loop
+
+The runner had not written the code. Every run is listed. The hosts were AMD EPYC virtual machines, with TLS on the API, injected link delay and no AOT cache.
+`clock_error_us` was 7.4 to 11.2 ms. After each run, every node got SIGKILL before any record was copied.
+Where a sync time is given, a preloaded library timed each `fsync` and `fdatasync` of the nodes. To delay one, it first slept for a uniform 0 to twice the mean.
+
+### Power loss and partitions: three runs
+
+The earlier `match_night` command with `--offload-fraction 0.4 --model-variants 3` and `--idle-s 100`, on 42 hosts of 2 cores, with the simulated executor.
+We spread the offloads over all three bursts, and ended the load 15 s after the last. Faults began 2 to 5 s into a burst. Partitions lasted 8 s, and restarts began within 7 s.
+A restart is declared as before. A power loss, partition or heal is declared from 0.1 s before its command to 0.1 s after it: at most 2.2 s.
+
+| Seed | Syncs | Burst 1: power loss; partition | Burst 2 | Burst 3 |
+|---|---|---|---|---|
+| 7401 | Not delayed | The leaders of an origin and a host; a host site | An origin; another's leader | A host site; an origin |
+| 7402 | Delayed, to 21 ms | An origin's leader and a host site; a host's leader | An origin and another's leader; a host site | All 42 hosts |
+| 7403 | The same | Two voters of an origin, and a host's leader; an origin | An origin and a host site; an origin's leader | All 42 hosts |
+
+| Seed | Placed; `preparing` | Refused | `unknown` | Stopped by faults; lost | Longest recovery: machine; host site | Violations |
+|---|---|---|---|---|---|---|
+| 7401 | 1,869; 90 | 112 | 133 | 242; 0 | 6.2 s; 12.0 s | 0 |
+| 7402 | 1,486; 61 | 11 | 617 | 1,806; 0 | 3.3 s; 4.0 s | 0 |
+| 7403 | 1,311; 56 | 101 | 702 | 1,525; 0 | 3.1 s; 5.7 s | 0 |
+
+No node logged a warning or an error. Every `unknown` was at a site without a quorum.
+
+| Observation | Cause |
+|---|---|
+| One task took 6.2 s to recover from a lost machine | It was offloaded just after the loss, and its winner was cut off while it prepared. |
+| Three tasks took 12 s to recover from a lost host site | Their origin was cut off 2 s later. |
+| Tasks that waited for a site without power were stopped for up to 25.5 s, against 20 s before | `cluster start` took 7.9 to 17.5 s, against 5.5 to 7.5 on 89bc381. We suspect the longer warm-up, but did not compare builds on the same hosts. |
+| In 7402, two ready tasks stopped for 0.15 s, started again in place, and moved 1.4 s later | Their winner, the origin, had lost power. Its commitments survived, and it released them as their sources were suspended, 23 s after the fault. Probably the overdue cutover was forced before the preparation was known to be lost. |
+
+**`promise_check.py record` fails all three runs.** It found no lost task, overlap or overcommitment. Its findings are rules that its `bench` check has wrong. We did not change them.
+
+| Finding | Count in each run | Cause |
+|---|---|---|
+| `P3.not_started_without_fault` | 71; 44; 43 | It does not know `delay: preparing`. |
+| `report.figure` | 2; 3; 1 | Its `interruption_ms` has only stops before the answer. The report's has every move that started at its winner. |
+| `P4.deadline` | 0; 1; 1 | After the whole site's restart, it takes two voters for a quorum. [Recovery needs all three](voter-restarts.md#identity), and the third was still starting. |
+
+### Slow syncs: the target is missed
+
+`--shape equidistant` with seeds 1 to 3, on 21 hosts of 2 cores. The three cities of a row shared the hosts, and their bursts were at least 38 s apart, after 120 to 170 s of idle time.
+The run record was in memory. Every run placed all 400 with no violation. The target is a p99 of 400 ms with syncs that average 40 ms.
+
+| Disk | Mean sync in the burst, ms | Wait p50, ms | p99, ms |
+|---|---|---|---|
+| 200 operations a second | 1.1; 1.3; 1.2 | 96; 96; 97 | 147; 152; 156 |
+| 100 operations a second | 7.6; 8.4; 7.7 | 184; 197; 183 | 314; 314; 316 |
+| 50 operations a second | 42; 43; 41 | 512; 563; 512 | **805; 906; 766** |
+| Each sync delayed by 0 to 80 ms | 41; 41; 42 | 432; 436; 437 | **646; 659; 639** |
+
+A cap delays a sync only once the node exceeds it, so the mean depends on the build. The 980 ms of release 0.1.0 come from another set-up, and we did not run it on these hosts.
+
+With delayed syncs, the median offload of seed 1 took 102 ms until the hold, 19 until the stop, 184 until the winner's commit and 141 from the start to the answer.
+That fits four commits in sequence (hold, epoch, confirm, answer) of about 90 ms each, in which an entry waits for the running sync and then for its own.
+So 400 ms probably needs fewer commits in sequence, or syncs that overlap. Neither was tried.
+
+### Throughput: 7,500 a second holds
+
+`--shape sustained` with seed 1 and `--idle-s 120`: 10 s of load on 360 processes, on hosts of 8 cores. The driver had its own, and eight client threads (`-XX:ActiveProcessorCount=16`).
+At 5,000 a second, tasks ran for 1.5 s. No answer was `unknown`, and no run had a violation.
+
+| Hosts | Offered per second | Placed | Wait p50; p99; maximum, ms | Hosts' processors busy |
+|---|---|---|---|---|
+| 15 | 5,000 | All 50,000 | 65; 368; 1,052 | 15 to 89% |
+| 15 | 7,500 | 74,998 of 75,000 | 91; 539; 1,274 | 18 to 95% |
+| 15 | 7,500 | All 75,000 | 72; 320; 846 | 24 to 91% |
+| 14 | 7,500 | All 75,000 | 50; 278; 910 | 58 to 83% |
+
+The driver was not the limit: its host was under half busy, each client thread used about 30% of a core or less, and requests left within 2.3 ms at p99. We did not try a higher rate.
+
+**A host count that is a multiple of three concentrates the leaders.** `cluster init` assigns nodes round robin, and a site's first node leads after a start. So five of the 15 hosts
+had every site's first node and were 82 to 95% busy, while most others were under half.
