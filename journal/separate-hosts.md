@@ -275,7 +275,7 @@ Where a sync time is given, a preloaded library timed each `fsync` and `fdatasyn
 ### Power loss and partitions: three runs
 
 The earlier `match_night` command with `--offload-fraction 0.4 --model-variants 3` and `--idle-s 100`, on 42 hosts of 2 cores, with the simulated executor.
-We spread the offloads over all three bursts, and ended the load 15 s after the last. Faults began 2 to 5 s into a burst. Partitions lasted 8 s, and restarts began within 7 s.
+We spread the offloads over all three bursts, and ended the load 15 s after the last. Faults began 2 to 5 s into a burst. Partitions lasted 8 s, and restarts began within 8 s.
 A restart is declared as before. A power loss, partition or heal is declared from 0.1 s before its command to 0.1 s after it: at most 2.2 s.
 
 | Seed | Syncs | Burst 1: power loss; partition | Burst 2 | Burst 3 |
