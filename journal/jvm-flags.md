@@ -83,6 +83,9 @@ An installed node took all of these options from `lab`, through a second JVM tha
 its class archive at a fixed address, which helps only JVMs that share a host. `bin/node.options` omits those options, and the two for
 AOT profiles and lock deflation. A city on one host has the same set as before.
 
+That gave a node on 32 cores up to 15 compiler threads, and its start took 12.8 to 13.5 s of processor time. With `-XX:CICompilerCount=1`, as two processors
+imply, it takes 9.0 to 9.3 s (three alternating pairs on a busy host). Release 0.3.0 took 6.9 s; the rest is mostly the longer warm-up.
+
 The collector and the compiler stay, on earlier evidence: C2 placed more under sustained load in one run
 ([separate-hosts.md](separate-hosts.md)), but more than doubled the start-up time ([admission-control.md](admission-control.md)).
 Neither C2 nor the new set was measured on a machine with one node.
