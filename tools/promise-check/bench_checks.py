@@ -148,7 +148,10 @@ class BenchChecker:
             self.require(any(run.site == line["host"] and earliest_us <= run.start_us <= latest_us for run in runs),
                          "P3.placed_without_start", line, runs)
         else:
-            self.require(self._describe_faults(*interval, pair), "P3.not_started_without_fault", line)
+            # A move is prepared only if its source was ready.
+            is_prepared = line.get("delay") == "preparing" and any(
+                run.ready_us <= interval[1] + self.clock_error_us and interval[0] <= run.end_us + STEP_PERIOD_US for run in runs)
+            self.require(is_prepared or self._describe_faults(*interval, pair), "P3.not_started_without_fault", line)
 
     def _check_final_state(self, usage):
         cancelled = {line["task"] for line in self.record.history if line["op"] == "cancel"}
@@ -203,6 +206,9 @@ class BenchChecker:
         for line in self.timed_requests:
             if line["op"] == "offload" and line["outcome"] == "placed":
                 runs = self.executions[line["task"]]
+                # A prepared move starts at its winner after the answer.
                 for earlier, later in zip(runs, runs[1:]):
-                    if earlier.stop_reason == "suspended" and line["scheduled_us"] <= earlier.stop_us <= line["answered_us"]:
-                        yield (later.start_us - earlier.stop_us) / 1000
+                    if later.site == line["host"] and later.start_us >= line["scheduled_us"] - self.clock_error_us:
+                        if earlier.stop_reason == "suspended":
+                            yield (later.start_us - earlier.stop_us) / 1000
+                        break
