@@ -53,7 +53,7 @@ public final class MoveRequests {
         Move move = coordinator.createMove(task, cause, request, firstSentNanos);
         move.cutoverNanos = cutoverNanos;
         RefusalReason reason = findRefusalReason(move, task);
-        if (reason != null || updating) {
+        if (reason != null || updating || (cause == MoveCause.MOVE_CAUSE_OFFLOAD && isAwaitingOwedStart(task))) {
             moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
         } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
             startMove(move, stored, task);
@@ -91,6 +91,18 @@ public final class MoveRequests {
         } else {
             startMove(move, stored, task);
         }
+    }
+
+    /**
+     * Returns whether the task is placed at the winner of an owed offload or recall, with no report of a start. The site that
+     * another offload must avoid is then unknown: it is the winner if the task has started there, and else the source.
+     */
+    private static boolean isAwaitingOwedStart(TaskRecord task) {
+        String sourceSite = task.getOwedMove().getSourceSite();
+        return !sourceSite.isEmpty()
+                && task.hasPlacement()
+                && task.getPlacement().getFencingToken() == 0
+                && !task.getPlacement().getSite().equals(sourceSite);
     }
 
     /** {@code stored} is the record before the request, and {@code task} the record now. */

@@ -190,8 +190,8 @@ public final class Prober {
         if (rtt.getOutlierCount() > 0) {
             return age >= OUTLIER_INTERVAL;
         }
-        // A few slow samples can keep the upper bound over a limit that the median meets.
-        Long limitNanos = pendingLimitsNanos.ceiling(rtt.getMedianNanos());
+        // A few slow samples, or the margins for drift, can keep the upper bound over a limit that the link meets.
+        Long limitNanos = pendingLimitsNanos.ceiling(rtt.getMedianWithoutDriftNanos());
         if (limitNanos != null && limitNanos < rtt.getUpperBoundNanos()) {
             return Timing.isDueAtTick(age, Timing.REPLY_TIMEOUT);
         }

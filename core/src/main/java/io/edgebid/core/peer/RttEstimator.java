@@ -48,6 +48,7 @@ public final class RttEstimator {
     private long minimum;
     private long median;
     private long lowerQuartile;
+    private long probeMedian;
     private long upperBound = Long.MAX_VALUE;
 
     public boolean isMeasured() {
@@ -56,6 +57,11 @@ public final class RttEstimator {
 
     public long getMedianNanos() {
         return median;
+    }
+
+    /** Returns the median without the margin for clock drift, which is large in the replies that a peer sends after a pause. */
+    long getMedianWithoutDriftNanos() {
+        return Math.min(median, probeMedian);
     }
 
     /** Returns the median to 0.01 ms. */
@@ -186,7 +192,9 @@ public final class RttEstimator {
             probeSamples.removeFirst();
         }
         probeSamples.addLast(rttNanos);
-        lowerQuartile = sortSamples(probeSamples)[(int) (LOWER_QUARTILE_FRACTION * (probeSamples.size() - 1))];
+        long[] sorted = sortSamples(probeSamples);
+        lowerQuartile = sorted[(int) (LOWER_QUARTILE_FRACTION * (sorted.length - 1))];
+        probeMedian = sorted[sorted.length / 2];
     }
 
     private static long[] sortSamples(Deque<Long> samples) {

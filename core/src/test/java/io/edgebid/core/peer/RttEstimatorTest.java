@@ -26,6 +26,16 @@ class RttEstimatorTest {
     }
 
     @Test
+    void medianWithoutDriftExcludesTheMarginOfDelayedReplies() {
+        RttEstimator link = new RttEstimator();
+        for (int index = 0; index < RttEstimator.WINDOW_SIZE; index++) {
+            link.addSample(index, fromMillis(16), fromMillis(2), true);
+        }
+        assertThat(link.getMedianNanos()).isEqualTo(fromMillis(16));
+        assertThat(link.getMedianWithoutDriftNanos()).isEqualTo(fromMillis(14));
+    }
+
+    @Test
     void queueingDelayDoesNotRaiseTheEstimate() {
         addProbes(16, 10);
         addProbes(15, 80);
