@@ -96,15 +96,27 @@ Giving the drain's winner to the offload would have kept its progress. It was re
 ## Open faults
 
 Seeds 1 to 100,000 ran on da02c3df, and two failed: 10855 and 34783 above. They were not run again after those fixes.
-Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. None of these is fixed.
+Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. Ten of them now pass. That range was not run again.
 
-| Seeds | Rule | What is known |
+One is open. In **193102** (`oscillation`), a site stayed above its watermark until 70 s. The only machine with room had failed to prepare the task at 7 s,
+and for the 64 s of that penalty its site declined each watermark move as `failed`. The move then came too late for the run to settle. Nothing oscillated.
+A background move could try a penalized machine sooner, so the check has no exception for this.
+
+Two were faults of the product:
+
+| Seed | Rule | Cause | Remedy |
+|---|---|---|---|
+| 138743 | `move_dropped` | A second offload was acknowledged before the task had started at the winner of the first, and took that winner for its source. Both winners were lost, and the recovery at the real source ended the owed move | An offload is `task_busy` until the owed move has started. Before that report, the origin cannot know which site to avoid |
+| 235672 | `task_lost` | A paused site answered its queued probes at once, 120 ms after the last had arrived. The margin for drift on that delay raised the estimate of a 14 ms link above a pending task's limit of 15 ms. Probes then came only every 2 s | Fast probing for a pending task compares its limit with the median without that margin. Placement still uses the margin |
+
+Eight were errors of the checks:
+
+| Seed | Rule | What the check had missed |
 |---|---|---|
-| 236634, 139396 | `run_after_completion` | The task completed on an isolated or unresponsive worker, whose lease lapsed and which then lost power. In 236634 no report could have been delivered, so the check seems wrong |
-| 235672 | `task_lost` | A pending task with a limit of 15 ms was not announced to a site at 14 ms in the 10 s after that site's pause. The estimate of the round trip is suspected |
-| 134675, 163172, 173837 | `not_started_without_fault` | Not traced |
-| 138743 | `move_dropped` | A second offload was acknowledged before the task had started at the winner of the first. Both winners were lost, and the recovery at the first source ended the owed move |
-| 152039 | `refused_offload_moved` | The move had the cause `latency`. Whether the link was over the limit was not traced |
-| 210471 | `admission_before_expiry` | Not traced |
-| 187891 | `task_view` | Not traced |
-| 193102 | `oscillation` | Not traced |
+| 139396, 236634 | `run_after_completion` | The worker was unreachable from the completion until it lost power, so the completion was never recorded. The check had ignored a crash after the release of the lapsed lease |
+| 210471 | `admission_before_expiry` | The forwarding uplink of a `make_room` move was appended 1 ms before the site's pause. Its ledger line lacks the move's cause, so the exception for an unrequested move missed it |
+| 152039 | `refused_offload_moved` | The link had been at 96 ms, over the limit of 50 ms, since before the task's last restart. The `latency` move was due |
+| 134675 | `not_started_without_fault` | The winner's machine had crashed since it loaded the model, so it did have something to prepare |
+| 163172 | `not_started_without_fault` | A healed cut delivered the task's completion during the offload of its rerun, which ended the task before the start was reported |
+| 173837 | `not_started_without_fault` | The winner failed, and the task started at a third site before its shed was answered. The check took that execution for the source |
+| 187891 | `task_view` | The completion arrived after the worker's lease had lapsed, so the host could have restarted the task. The origin could not reach the host, and `cancelling` was the right answer |

@@ -142,6 +142,12 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                                 submit.site(),
                                 source.site(),
                                 new Interval(source.startUs() - ANSWER_TIMEOUT_US, untilUs))
+                || task.reservations().stream()
+                        .anyMatch(reservation -> !reservation.isHold()
+                                && reservation.line().cause() == Cause.LATENCY
+                                && new Interval(source.startUs(), untilUs).contains(reservation.getStartUs())
+                                && run.getRoundTrips().getMeanMs(submit.site(), source.site(), reservation.getStartUs())
+                                        > submit.latencyLimitMs())
                 || task.requests().stream()
                         .anyMatch(other -> other.event() instanceof MoveRequest
                                 && !other.equals(offload)

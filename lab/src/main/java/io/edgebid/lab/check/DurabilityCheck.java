@@ -123,9 +123,11 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                                 .filter(source -> source.readyUs() <= wait.endUs())
                                                 .isPresent()
                                         && !canServeAtOnce(task, host, wait))
+                                || hasMovedOnBeforeAnswer(task, host, wait)
                                 || run.hasLargeCheckpoint(task.id())
                                 || wasSlowToStop(task, origin, host, wait)))
                 && !run.isDisrupted(origin, host, wait)
+                && !mayLearnOfCompletion(task, origin, wait)
                 && !run.getDeclarations().hasReload(origin, host, wait)) {
             violations.accept(Rule.NOT_STARTED_WITHOUT_FAULT.createViolation(
                     answeredUs,
@@ -134,6 +136,31 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                     "answered started: false with no fault at or between the host and origin " + origin
                             + (answer.isPreparing() ? ", nothing to prepare and no slow stop" : "")));
         }
+    }
+
+    /**
+     * A shed is answered once all of its tasks are. By then a ready task may have lost the winner {@code host} and started
+     * at a third site, which is not the source of its move.
+     */
+    private boolean hasMovedOnBeforeAnswer(TaskTimeline task, String host, Interval wait) {
+        return task.findExecutionBefore(wait.startUs())
+                        .filter(source -> source.readyUs() <= wait.endUs()
+                                && !source.site().equals(host)
+                                && task.executions().stream()
+                                        .anyMatch(next -> wait.contains(next.startUs())
+                                                && !next.site().equals(host)
+                                                && !next.site().equals(source.site())))
+                        .isPresent()
+                && !canServeAtOnce(task, host, wait);
+    }
+
+    /** A completion that a fault kept from the origin ends the task's rerun on arrival, and with it a move of that rerun. */
+    private boolean mayLearnOfCompletion(TaskTimeline task, String origin, Interval wait) {
+        return task.executions().stream()
+                .anyMatch(completed -> completed.stopReason() == Reason.COMPLETED
+                        && completed.stopUs() < wait.startUs()
+                        && task.executions().getLast().startUs() > completed.stopUs()
+                        && run.isDisrupted(origin, completed.site(), wait));
     }
 
     /**
@@ -154,7 +181,15 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                 && run.streamResidencies(host, requireNonNull(line.machine()), submit.model())
                                         .anyMatch(
                                                 residency -> residency.isLoadedAt(wait.startUs() - MAX_MODEL_REPORT_US)
-                                                        && residency.isLoadedAt(wait.endUs())));
+                                                        && residency.isLoadedAt(wait.endUs())
+                                                        && !hasCrashedSinceLoad(residency, wait.endUs())));
+    }
+
+    /** A killed process records no unload, so its residencies last until the first line of the machine's next process. */
+    private boolean hasCrashedSinceLoad(ModelResidency residency, long untilUs) {
+        ModelResidency.Location location = residency.location();
+        return run.getFaults()
+                .hasCrash(location.site(), location.machine(), new Interval(residency.loadedUs(), untilUs));
     }
 
     /** Returns whether a slow process or a fault kept the task's source from stopping early in the request. */

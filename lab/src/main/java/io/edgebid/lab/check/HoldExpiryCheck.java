@@ -73,12 +73,22 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
         // The record does not say when an unrequested move began.
         return admission.isUnrequested()
                 || wasAnnounced
+                || isForwardingForUnrequestedMove(task, admission, beforeOutage)
                 || hasUnrecordedOffload(task, beforeOutage)
                 || task.requests().stream()
                         .anyMatch(request -> wasOpenDuring(request, beforeOutage)
                                 || (request.scheduledUs() <= beforeOutage.endUs()
                                         && !wasRunning
                                         && !request.answer().isRefused()));
+    }
+
+    /** Forwarding uplink is recorded without the cause of its move, so the cause comes from the winner's hold. */
+    private static boolean isForwardingForUnrequestedMove(
+            TaskTimeline task, Reservation admission, Interval beforeOutage) {
+        return admission.isForwarding()
+                && task.reservations().stream()
+                        .anyMatch(hold ->
+                                hold.isHold() && hold.isUnrequested() && beforeOutage.contains(hold.getStartUs()));
     }
 
     /** A leader whose disk has stalled still appends the commit of a hold that it has, and a follower may keep the entry. */

@@ -151,7 +151,13 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         outages.sort(Comparator.comparingLong(Outage::scheduledUs));
         // A report that was still undelivered when its worker crashed is lost, however long the rerun then takes.
         long reportDueUs = Math.min(releaseUs, Outage.extendDeadline(completed.endUs(), MAX_DELIVERY_US, outages));
-        if (faults.hasCrash(completed.site(), completed.machine(), new Interval(completed.endUs(), reportDueUs))) {
+        // A worker that has been unreachable since the completion has delivered nothing, even after its lease has
+        // lapsed.
+        List<Outage> machineOutages = new ArrayList<>(faults.listMachineOutages(completed.site(), completed.machine()));
+        machineOutages.sort(Comparator.comparingLong(Outage::scheduledUs));
+        long reachableUs = Math.min(rerunUs, Outage.extendDeadline(completed.endUs(), 0, machineOutages));
+        Interval undelivered = new Interval(completed.endUs(), Math.max(reportDueUs, reachableUs));
+        if (faults.hasCrash(completed.site(), completed.machine(), undelivered)) {
             return true;
         }
 

@@ -163,6 +163,20 @@ class AnswerCheckTest extends CheckerFixture {
     }
 
     @Test
+    void acceptsLatencyMoveAfterRefusedOffloadOnlyIfTheLinkIsOverTheLimit() {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 4000, Reason.SUSPENDED)
+                .addRun("a", HOST, 0, 5000, 9000, Reason.SUSPENDED)
+                .addRequest(new Offload(8000.0, "a", ORIGIN), createRefused(8100))
+                .setCause(LedgerLine.Cause.LATENCY)
+                .addRun("a", ORIGIN, 0, 9010, END_MS, null)
+                .addFault(new SetLink(1000.0, ORIGIN, HOST, 49, null));
+        assertBrokenRules(Rule.REFUSED_OFFLOAD_MOVED);
+        record.addFault(new SetLink(2000.0, ORIGIN, HOST, 51, null));
+        assertNoViolation();
+    }
+
+    @Test
     void rejectsFailoverAsCauseOfMove() {
         record.addPreload("a", 0, 1010, Reason.SUSPENDED)
                 .addRequest(new Offload(1000.0, "a", ORIGIN), createRefused(1500))

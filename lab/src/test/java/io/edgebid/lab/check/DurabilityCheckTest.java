@@ -3,6 +3,7 @@ package io.edgebid.lab.check;
 import static io.edgebid.lab.record.RecordBuilder.ORIGIN;
 import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.SitePolicy;
@@ -57,6 +58,21 @@ class DurabilityCheckTest extends CheckerFixture {
         assertBrokenRules(Rule.NOT_STARTED_WITHOUT_FAULT);
         record.addCrash(HOST, 1, 1010, 9000);
         assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMPLETED, 0", "LEASE_EXPIRED, 1"})
+    void allowsUnstartedMoveOfARerunWhenTheCompletionArrives(Reason firstStopReason, int expectedCount) {
+        record.addSubmit(0, "a", createPlaced(0, DISTANT, true))
+                .addRun("a", DISTANT, 0, 0, 2000, firstStopReason)
+                .addPartition(DISTANT, 1000, 8000)
+                .addRun("a", ORIGIN, 0, 6000, 8020, Reason.SUSPENDED)
+                .addRequest(new Offload(7990.0, "a", ORIGIN), createPlaced(8030, HOST, false))
+                .addHold("a", HOST, 8000, 8040);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.NOT_STARTED_WITHOUT_FAULT)
+                .hasSize(expectedCount);
     }
 
     @Test

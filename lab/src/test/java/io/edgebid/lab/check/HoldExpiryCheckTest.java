@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,19 @@ class HoldExpiryCheckTest extends CheckerFixture {
         assertThat(Checker.findViolations(record.build()))
                 .extracting(Violation::rule)
                 .doesNotContain(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @Test
+    void acceptsForwardingUplinkOfUnrequestedMoveThatBeganJustBeforeQuorumLoss() {
+        record.addPreload("b", 0, END_MS, null)
+                .addHold("a", ORIGIN, 4000, 9500)
+                .addSitePause(ORIGIN, 4500, 9000)
+                .addCommitment("b", ORIGIN, null, 9400, 9600)
+                .setCause(LedgerLine.Cause.MAKE_ROOM)
+                .addHold("b", HOST, 1000, 1100);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+        record.addHold("b", HOST, 4480, 6700);
+        assertNoViolation();
     }
 
     @Test

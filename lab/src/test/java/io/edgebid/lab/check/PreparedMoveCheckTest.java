@@ -5,6 +5,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
@@ -32,6 +33,34 @@ class PreparedMoveCheckTest extends CheckerFixture {
                 .addModel("detector", 50, HOST, 0, 0, loadedMs, END_MS)
                 .addModel("detector", 50, ORIGIN, 0, 0, 100, END_MS);
         assertBrokenRule(expectedRule);
+    }
+
+    @Test
+    void allowsPreparingForAModelThatACrashHasUnloaded() {
+        addPreparedOffload(8500, 12_000, 9000);
+        record.setSimulatedTasks(true)
+                .addEmptyLog()
+                .addModel("detector", 50, HOST, 0, 0, 100, END_MS)
+                .addModel("detector", 50, ORIGIN, 0, 0, 100, END_MS);
+        assertBrokenRule(Rule.NOT_STARTED_WITHOUT_FAULT);
+        record.addCrash(HOST, 0, 200, 300);
+        assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 0", "30000, 1"})
+    void judgesADelayedAnswerByTheSourceAtItsRequest(long readyMs, int expectedCount) {
+        record.addPreload("a", 0, 1080, Reason.SUSPENDED);
+        if (readyMs < END_MS) {
+            record.addReady(readyMs);
+        }
+        record.addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(1100, HOST))
+                .addCommitment("a", HOST, 0, 1010, 1050)
+                .addRun("a", RecordBuilder.DISTANT, 0, 1090, END_MS, null);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.NOT_STARTED_WITHOUT_FAULT)
+                .hasSize(expectedCount);
     }
 
     @ParameterizedTest
@@ -128,10 +157,14 @@ class PreparedMoveCheckTest extends CheckerFixture {
     }
 
     private void addPreparedOffload(long readyMs, long stopMs) {
+        addPreparedOffload(readyMs, stopMs, 1000);
+    }
+
+    private void addPreparedOffload(long readyMs, long stopMs, long requestMs) {
         record.addPreload("a", 0, stopMs, Reason.SUSPENDED)
                 .addReady(readyMs)
-                .addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(1040, HOST))
-                .addCommitment("a", HOST, 0, 1030, END_MS)
+                .addRequest(new Offload((double) requestMs, "a", ORIGIN), createPreparing(requestMs + 40, HOST))
+                .addCommitment("a", HOST, 0, requestMs + 30, END_MS)
                 .addExecution("a", HOST, 0, stopMs + 10, END_MS, null, 1_000_000);
     }
 

@@ -9,6 +9,8 @@ import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
+import io.edgebid.lab.scenario.WorkloadEvent.Pause;
+import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -151,6 +153,21 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addCrash(HOST, 0, 1001, 1100)
                 .addRun("a", HOST, 2, 5000, END_MS, null);
         assertNoViolation();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4100, 0", "3900, 1"})
+    void excusesRerunAfterLapsedLeaseOnlyIfWorkerWasUnreachableUntilItsCrash(double resumeMs, int expectedCount) {
+        MachineSelector worker = new MachineSelector.Index(0);
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addCommitment("a", HOST, 0, 0, 3500)
+                .addExecution("a", HOST, 0, 0, 1000, Reason.COMPLETED, 1)
+                .addFault(new Pause(500.0, HOST, worker), 0)
+                .addFault(new Resume(resumeMs, HOST, worker), 0)
+                .addCrash(HOST, 0, 4000, 4200)
+                .addRun("a", HOST, 2, 9000, END_MS, null);
+        assertBrokenRules(
+                Collections.nCopies(expectedCount, Rule.RUN_AFTER_COMPLETION).toArray(Rule[]::new));
     }
 
     @Test

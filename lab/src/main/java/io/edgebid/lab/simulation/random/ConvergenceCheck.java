@@ -14,6 +14,7 @@ import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.check.Interval;
 import io.edgebid.lab.check.Reservation;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.check.TaskTimeline;
@@ -169,7 +170,7 @@ final class ConvergenceCheck {
         List<Execution> running = task.executions().stream()
                 .filter(execution -> execution.stopReason() == null && run.isRunningAtEnd(execution))
                 .toList();
-        if (!matchesExecutions(view, running) || !matchesHistory(view, task)) {
+        if (!matchesExecutions(view, running) || !matchesHistory(view, task, run)) {
             failures.add("task_view: the origin reports %s as {%s}, and its executions are %s"
                     .formatted(task.id(), view == null ? "" : formatMessage(view), task.executions()));
         }
@@ -185,7 +186,7 @@ final class ConvergenceCheck {
                 && running.getFirst().fencingToken() == view.getFencingToken();
     }
 
-    private boolean matchesHistory(@Nullable TaskView view, TaskTimeline task) {
+    private boolean matchesHistory(@Nullable TaskView view, TaskTimeline task, RunIndex run) {
         if (view == null) {
             boolean mayHaveExpired = !task.isExpectedToRun()
                     && task.executions().stream()
@@ -197,7 +198,7 @@ final class ConvergenceCheck {
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
         return switch (view.getState()) {
             case TASK_STATE_COMPLETED ->
-                (!cancelled || wasRerunWhenCancelled(task))
+                (!cancelled || mayHaveRerunWhenCancelled(task, run))
                         && task.executions().stream().anyMatch(execution -> execution.stopReason() == Reason.COMPLETED);
             case TASK_STATE_CANCELLED ->
                 !completed
@@ -210,7 +211,7 @@ final class ConvergenceCheck {
     }
 
     /** A task that has completed shows as cancelling, also to a cancel, while a needless rerun of it is being released. */
-    private static boolean wasRerunWhenCancelled(TaskTimeline task) {
+    private static boolean mayHaveRerunWhenCancelled(TaskTimeline task, RunIndex run) {
         return task.requests().stream()
                 .filter(line -> line.event() instanceof Cancel && line.answer().isDefinite())
                 .filter(cancel -> cancel.answer().outcome() != RequestOutcome.COMPLETED)
@@ -219,9 +220,24 @@ final class ConvergenceCheck {
                                 .anyMatch(earlier -> earlier.stopReason() == Reason.COMPLETED
                                         && earlier.stopUs()
                                                 < requireNonNull(cancel.answer().answeredUs())
-                                        && task.reservations().stream()
-                                                .anyMatch(rerun -> rerun.getEndUs() > cancel.scheduledUs()
-                                                        && isForRerun(rerun, earlier))));
+                                        && (isRerunUnknown(cancel, earlier, run)
+                                                || task.reservations().stream()
+                                                        .anyMatch(rerun -> rerun.getEndUs() > cancel.scheduledUs()
+                                                                && isForRerun(rerun, earlier)))));
+    }
+
+    /** A host may restart a task whose worker was unreachable when it completed. An origin that is cut off cannot ask it. */
+    private static boolean isRerunUnknown(HistoryLine cancel, Execution completed, RunIndex run) {
+        String origin = ((Cancel) cancel.event()).site();
+        Interval completion = new Interval(completed.stopUs(), completed.stopUs());
+        Interval wait = new Interval(
+                cancel.scheduledUs(), requireNonNull(cancel.answer().answeredUs()));
+        return !origin.equals(completed.site())
+                && completed.site().equals(cancel.answer().host())
+                && run.getFaults().listMachineOutages(completed.site(), completed.machine()).stream()
+                        .anyMatch(outage -> outage.overlaps(completion))
+                && run.getFaults().listDisconnections(origin, completed.site()).stream()
+                        .anyMatch(outage -> outage.overlaps(wait));
     }
 
     /** The commitment under which the task completed is not, and neither is its forwarding uplink. */

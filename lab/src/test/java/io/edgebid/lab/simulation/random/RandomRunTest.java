@@ -28,8 +28,19 @@ class RandomRunTest {
 
     /** Each of these runs failed a check although it kept the promises. */
     @ParameterizedTest
-    @ValueSource(longs = {10_855, 62_788, 80_316, 83_885, 85_891, 86_045, 94_262})
+    @ValueSource(
+            longs = {
+                10_855, 62_788, 80_316, 83_885, 85_891, 86_045, 94_262, 134_675, 139_396, 152_039, 163_172, 173_837,
+                187_891, 210_471, 236_634
+            })
     void rareRunPasses(long seed) {
+        assertThat(RandomRun.simulateSeed(seed, _ -> {}).failures()).isEmpty();
+    }
+
+    /** The origin dropped an acknowledged offload in 138,743, and measured a link too slowly after a pause in 235,672. */
+    @ParameterizedTest
+    @ValueSource(longs = {138_743, 235_672})
+    void runThatBrokeAPromisePasses(long seed) {
         assertThat(RandomRun.simulateSeed(seed, _ -> {}).failures()).isEmpty();
     }
 
