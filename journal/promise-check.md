@@ -640,11 +640,31 @@ From reading the changes, up to 4b606bb8 for the checks and 433d21a8 for the tes
 
 | Change | Weaker than needed? |
 |---|---|
-| `return_overdue` is dropped in every run that can replay envelopes | Yes. Only a replay across that cut needs it |
-| A shed with an unknown outcome excuses `move_dropped` and `source_release_late` | Yes. Any site at which the task ever ran counts, and so does any later request, even after the release was due |
-| `preparing` is allowed for any ready source | Yes. A winner that needs no preparation passes too |
-| Any earlier kill at a host explains the cause `drain` | Yes. The history could tell SIGTERM from SIGKILL |
+| `return_overdue` is dropped in every run that can replay envelopes | Yes. Now only for a replay from that host to that origin within those 6 s |
+| A shed with an unknown outcome excuses `move_dropped` and `source_release_late` | Yes. Now only a shed at the origin, which still had the task's capacity. No request after the release was due excuses it |
+| `preparing` is allowed for any ready source | Yes. Now not for a simulated camera whose winner has its model. Machines with devices and real processes stay excused: the record shows neither a model's device nor whether a server restores |
+| Any earlier kill at a host explains the cause `drain` | Yes. The history now marks a SIGTERM, and only that does |
 | `BiddingTest` lost its case of a revised price | Only if prices are still revised |
 | `SimultaneousOffloadTest`, `HostStatusTest`, `LongStopTest` and `ReconfigurationTest` turn off preparation or evacuation | As strict, but those cases no longer cover the default |
-| `awaitMove` replaces `assertPlaced` | Slightly. It allows 30 s, where an offload has 11 s |
+| `awaitMove` replaces `assertPlaced` | Slightly. It allowed 30 s, and now 10 s from the answer |
 | A preparing winner in `capacity_leak` and `move_dropped`; guests in `DueMoves`; quorum outages in `CheckpointCheck` | No, needed |
+| `PreparationFaults.explains` | Yes. A failure at any time excused every late release of its task. Now only one between the offload and its deadline does |
+| An automatic move that was prepared before its source restarted explains a move after a refused offload | Yes. The forwarding uplink and the previous host's capacity counted too. Now only a winner that has not run the task does |
+| `cancelling`, then `completed` | Yes. The completed execution's own commitment passed for a rerun. Now it takes another one |
+| `ScaleTest` allows 5 messages a request, and 0.5 more at 120 sites | Yes. It measured 4.60 at 30 sites and 4.35 at 120, so the bounds are 4.75 and, as before, 4.5. The first rose from 4.5 for a reason that was not traced |
+| `offloadReplacesADrainAndHasItsOwnDeadline` was deleted | Yes. It failed on a real fault, and is back with the fix |
+| `HealthTest` accepts either healthy machine | No. Nothing promises which, and the two failures before it are still exact |
+| The cutover tests allow 9 s on a clock that is 1% fast, and time readiness from the request | No. The simulator draws such clocks, and the window is still 1 s wide |
+| `taskWhoseSourceDies…` loads for 1 s before the crash | No. A load of 3 s cannot be over before a lease that has at most 3 s left |
+| `MoveTraceTest` lost and regained an announcement to the winner that failed | No. The trace is as exact, and depends on the age of a load report |
+| A winner may be preparing at the end of a run | No. It is bounded by the cutover deadline, and a random run then settles and allows none |
+| The later phases' submissions are in the history | No, stricter: `memory_exceeded` now knows their size |
+| A commitment after a hold does not continue the source's, in `source_release_late` | No. The check was wrong: it took a return for a source that was never released |
+| `admission_before_expiry` excuses the commit of an owed move's hold from the 2 s before a quorum outage | No, needed: the entry was appended in time, and Raft must apply it. It is **a new exception** |
+| A move stays owed if its task started and stopped at a host that was cut off (seed 21853) | No, needed: the origin cannot know of that start. It is **a new exception** to `refused_offload_moved` |
+| `lacksSlotsToRestart` also excuses a restart after a machine's devices changed | Slightly: a task that could span two new devices counts as not fitting. It is **a wider exception**, which is needed since a task from before the list may be on any device |
+| A paused leader that resumes extends `leader_end_us`; a fault at the origin excuses a late release before the task had capacity | No. Both existing exceptions missed a case of their own cause |
+| `findSource` compares fencing tokens; `findCause` ignores a relocation's target; `DueMoves` reads guests from the ledger; a hold is never a replacement | No. The checks were wrong, and the last is stricter |
+| `RandomRunTest.rareRunPasses` is the only test of five of those changes | Yes. Any change to the protocol gives its seeds another meaning, and it still passes |
+
+The narrower rules failed no further seed of 1..3000.
