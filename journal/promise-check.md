@@ -665,6 +665,10 @@ From reading the changes, up to 4b606bb8 for the checks and 433d21a8 for the tes
 | `lacksSlotsToRestart` also excuses a restart after a machine's devices changed | Slightly: a task that could span two new devices counts as not fitting. It is **a wider exception**, which is needed since a task from before the list may be on any device |
 | A paused leader that resumes extends `leader_end_us`; a fault at the origin excuses a late release before the task had capacity | No. Both existing exceptions missed a case of their own cause |
 | `findSource` compares fencing tokens; `findCause` ignores a relocation's target; `DueMoves` reads guests from the ledger; a hold is never a replacement | No. The checks were wrong, and the last is stricter |
-| `RandomRunTest.rareRunPasses` is the only test of five of those changes | Yes. Any change to the protocol gives its seeds another meaning, and it still passes |
+| `lacksSlotsToRestart` excuses a restart on a device that was lowered | No. It is **a wider exception**, with the same cause as for a machine |
+| A crash after an unbroken outage excuses a rerun; forwarding uplink counts as part of its unrequested move; a `latency` move over a slow link; a crash unloads a model; a source is the execution before the request | No. Each is limited to its cause. The crash corrects the narrower rule for `preparing` above |
+| `mayLearnOfCompletion` excuses `started: false` for a rerun | Slightly. It is **a new exception**, for which any fault at the completing site suffices, whether or not the completion was still undelivered |
+| `cancelling`, then `completed`, if the origin was cut off from a host that may have rerun the task | No, needed. It is **a wider exception** than the narrower rule above |
+| `RandomRunTest.rareRunPasses` is the only test of several of those changes | Yes. Any change to the protocol gives its seeds another meaning, and it still passes |
 
 The narrower rules failed no further seed of 1..3000.

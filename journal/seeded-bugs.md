@@ -51,6 +51,28 @@ checker. The evidence is now statistical. The unmutated commit fails none of 100
 5,000 are not chance, and each violation is one that the removed mechanism prevents. The failures were not traced one
 by one. The `missing-fsync` exception is a node refusing its corrupt log.
 
+## Release 0.4.0
+
+Of 74 mutations, random seeds detect 69, each with three seeds below 4,200. Five are left to directed tests.
+That run was on da02c3df, and took 31 minutes on 12 cores that it shared with other work.
+
+**Recorded seeds.** A seed costs about 0.47 s of processor time, and the rarest bugs fail one seed in 1,400. So each mutation records three failing
+seeds, which the runner tries first, for all mutations in parallel. That takes 6 minutes on the 12 cores. If fewer than three still fail, it searches as before,
+so stale seeds cost time and never hide a miss. They go stale quickly: after a change to the probes and several to moves, 32 of the 69 needed a search.
+The 31 minutes include those searches, and bound the cost at 378 core-minutes, or 12 minutes on 32 cores. So `.ci/run` calls the runner.
+
+| Problem | Cause | Change |
+|---|---|---|
+| `cutover-deadline-is-ignored` was missed | Every model of a random run loads within 3 s | In every 13th seed, preparations stall until the faults end. 3 of 122 such seeds detect it |
+| `worker-ignores-worker-lease` was detected for the wrong reason | It had come to disable the fallback lease, so it stopped tasks | It now ignores both leases, and fails `execution_without_commitment` |
+| `resume-without-new-epoch` exhausted the heap | It looped without advancing time at the origin | It now applies to other hosts, and loses tasks |
+| `prepare-names-an-unstored-blob` and `lost-prepare-never-repeated` failed no seed of 1,500 | Not traced. Random runs do not bound the service gap | Left to `CutoverTest` and `CutoverFaultTest`, which fail with the two applied |
+| `late-prepare-replaces-a-final-checkpoint` failed no test, and no seed of a screening of 5,000 | It needs a prepare that is delayed past the next stop | A new test in `CutoverFaultTest` |
+| A relay that grants the latest promise, and not the oldest that it needs, failed none of 250 seeds | It must first have had enough promises | Replaced by `too-few-members-grant` |
+
+Seven mutations are new: four for the steps of a preparation, and three for fallback leases.
+To screen rare bugs cheaply, we ran eight at once and then each alone on the seeds that had failed.
+
 ## Site policies
 
 At commit f2a2847, all nine are detected. Policies take up part of each random run, so the 25 mutations detected above were run
