@@ -34,6 +34,7 @@ INTERVAL_RANGE_S = (0.05, 0.6)
 SLOW_RTTS_MS = (75, 160)
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 RECOVERY_TIMEOUT_S = 25
+LATE_RECOVERY_TIMEOUT_S = 90
 
 
 def describe_fault(site, action, target, disk, nodes):
@@ -67,7 +68,7 @@ class FaultInjector:
         nodes = sorted(self.cluster.nodes, key=lambda node: sites.index(node.site) + self.random.uniform(0, 2))
         for node in nodes:
             time.sleep(0.7 * idle_s / len(nodes))
-            if not wait_until(lambda: self._reserve_site(node.site), 2 * RECOVERY_TIMEOUT_S):
+            if not wait_until(lambda: self._reserve_site(node.site), 2 * RECOVERY_TIMEOUT_S + LATE_RECOVERY_TIMEOUT_S):
                 return  # The site did not recover from another fault, which node.recovery reports.
             node.install_current_build()
             if not self._run_fault(node.site, "terminate", "any", "intact", upgraded_node=node):
@@ -115,10 +116,11 @@ class FaultInjector:
         # A resumed node reports its state from before the pause until it has read its sockets.
         time.sleep(1)
         fault["recovered"] = wait_until(lambda: self.cluster.is_site_ready(site), RECOVERY_TIMEOUT_S)
-        self.faults.append(fault | {"end_us": read_clock_us(),
-                                    "health": None if fault["recovered"] else
-                                    [node.get_health() for node in self.cluster.sites[site]]})
-        return fault["recovered"]
+        fault["health"] = None if fault["recovered"] else [node.get_health() for node in self.cluster.sites[site]]
+        # A late recovery stays a violation, but the session continues, so that the other rules see a whole upgrade.
+        is_ready = fault["recovered"] or wait_until(lambda: self.cluster.is_site_ready(site), LATE_RECOVERY_TIMEOUT_S)
+        self.faults.append(fault | {"end_us": read_clock_us()})
+        return is_ready
 
     def _select_nodes(self, site, target):
         nodes = self.random.sample(self.cluster.sites[site], len(self.cluster.sites[site]))

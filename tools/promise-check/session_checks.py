@@ -468,7 +468,10 @@ class SessionChecker:
                 check_move_completion(self, task, view, usage)
             self.require(view["state"] != "cancelled" or task_id in cancelled, "P3.spurious_cancel", view)
             if view["state"] == "completed":
-                run_time_s = sum((run.stop_us or run.end_us) - run.start_us for run in runs) / SECOND_US
+                # A killed node's last step can be 100 ms before its end, so its process's last report counts too.
+                report_ends_us = {report["fencing_token"]: report["end_us"] for report in self.record.reports if report["task"] == task_id}
+                run_time_s = sum((run.stop_us or max(run.end_us, report_ends_us.get(run.fencing_token, 0))) - run.start_us
+                                 for run in runs) / SECOND_US
                 reported_completion = self.get_behavior(task_id) == "complete" and any(
                     report["task"] == task_id and report["last_count"] >= FINAL_COUNT for report in self.record.reports)
                 self.require(reported_completion or any(run.stop_reason == "completed" for run in runs)
