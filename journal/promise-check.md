@@ -672,3 +672,34 @@ From reading the changes, up to 4b606bb8 for the checks and 433d21a8 for the tes
 | `RandomRunTest.rareRunPasses` is the only test of several of those changes | Yes. Any change to the protocol gives its seeds another meaning, and it still passes |
 
 The narrower rules failed no further seed of 1..3000.
+
+## Eleventh check: the final code of 0.4.0
+
+The checker had written none of the product, apart from the fix of the tenth check's finding 4 and stricter input. The promises were P1 to P5 and the further ones of
+`docs/promises.md`, by the existing rules. One shared host of 32 cores ran two cities of 9 to 15 nodes at a time, beside tests and benchmarks, at load averages of up to 119.
+Each session ran once. `X` is `--executor process`, `S` is `--executor server`, and faults are `all` unless named.
+
+| Commit | Sessions | Result |
+|---|---|---|
+| 8e853865, b3f2140e | 5001 to 5007, three of them upgrades; 4004 again; `interface`, `operations`, 7 cases | Passed, except 5002: two nodes took 25 s to start at a load average of 400 |
+| da02c3df | `requests` 6003, `X` 6015, `S` 6006; `policy` 6004, `X` 6005, `S` 6019; `fleet` 6010, `X` 6013, `S` 6007; `surge` 6008, `X` 6009, `S` 6017 | Finding 2 in 6005, and a mistake of the check in 6019 |
+| The same | `X` with `site` faults and five nodes a site, 6011; `fleet S` with `shutdown`, 6014; `quorum_loss`, `return_to_origin`, `interface`, `operations` | Passed |
+| The same | Upgrades with `X` and no other faults: 6001 from 0.2.0; 6002 and 6022 from 0.3.0 | Finding 1, which ended each by its second node |
+| The same | The same with three sites: `fleet` from 0.2.0 (6031), `policy` from 0.3.0 (6032) | Passed. None of 794 checked restarts lost state |
+| 5bea928d | `fleet S` 6041; `policy S` with `unstable`, 6043 | Passed |
+| 5bea928d, one compiler thread | `fleet X` from 0.3.0 with `machine` faults, 6053 | No verdict: finding 3. Four restarts took over 25 s, three of them of 0.3.0 |
+
+The 21 sessions with a verdict from da02c3df on had 427 faults and 109,426 calls. None overcommitted, ran a task twice at once, or lost a task or its state.
+We stopped 6012 and 6021 to change the tool. `flood`, `failing`, most cases and all but one damage did not run.
+
+| Finding | State |
+|---|---|
+| 1. An upgraded node took 29 to 55 s to start (`node.recovery`), and refused connections meanwhile (`P4.definite_answer`). A start took 13 s of processor time, and 6.9 s in 0.3.0. An installed node now sees all processors, and so ran many compiler threads | One thread takes 9.0 to 9.3 s against 12.8 to 13.5 (three alternating pairs), and is now the default. Most of the rest is the longer protocol warm-up |
+| 2. A read showed a submission in progress as `pending`. Its site was then killed, its hold expired, and its repeat was `refused` (`P4.unacknowledged_update`) | Open, and the rule is unchanged. No answer had said `placed`. The docs state this for events only. Either state it for reads, or hide a submission until its confirm |
+| 3. A node took about 22 s to exit after SIGTERM, and the tool waits 20 s | Open, in the tool: `EXIT_TIMEOUT_S` predates the evacuation, for which `shutdown_timeout_s` allows 150 s. Why this one took so long was not traced |
+
+| Mistake in the check | Now |
+|---|---|
+| A site whose upgrade never ran counted as upgraded (`status.counts` in 5002) | It counts as old |
+| `P3.completed_early` ended a killed execution at its node's last step. The task of 6019 had worked 3.03 s of 3 | Its process's last report counts too. The rule still detects its damage |
+| A late recovery ended an upgrade | It is still a violation, and the session continues |
