@@ -98,7 +98,11 @@ Giving the drain's winner to the offload would have kept its progress. It was re
 Seeds 1 to 100,000 ran on da02c3df, and two failed: 10855 and 34783 above. They were not run again after those fixes.
 Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. Ten of them now pass. That range was not run again.
 
-One is open. In **193102** (`oscillation`), a site stayed above its watermark until 70 s. The only machine with room had failed to prepare the task at 7 s,
+Seeds 240,001 to 241,500 ran on 5e26c71c, and **240732** (`run_after_completion`) failed. It is open. An isolated worker delivered its completion after its lease had lapsed
+and its reservation was released. The host relayed that status once, 0.9 s after the origin's machines had restarted, and it had no effect there. The host never repeated it,
+so the task ran again 3.2 s after the last fault had ended. Repeating the status until the origin acknowledges it should avoid this, so the check has no exception.
+
+One of the eleven is open. In **193102** (`oscillation`), a site stayed above its watermark until 70 s. The only machine with room had failed to prepare the task at 7 s,
 and for the 64 s of that penalty its site declined each watermark move as `failed`. The move then came too late for the run to settle. Nothing oscillated.
 A background move could try a penalized machine sooner, so the check has no exception for this.
 
