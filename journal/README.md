@@ -85,3 +85,5 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What `placed`, `cancelled` and `ready` mean](true-answers.md)
 - [Do the tests of the faults of 0.1.0 fail on 0.1.0?](outside-faults.md)
 - [Moves and outages at the examples' consumers](examples.md)
+- [The published figures before release 0.4.0](earlier-figures.md)
+- [The figures of release 0.4.0, run by run](release-0.4.0.md)

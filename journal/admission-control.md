@@ -80,7 +80,7 @@ known limit for a host that is cut off. Triple load collapsed in all six runs th
 
 ## Result
 
-[Performance](../docs/performance.md#sustained-load) has the figures. On ten hosts the full 7,500 a second is placed with a median
+[Performance](earlier-figures.md#sustained-load) has the figures. On ten hosts the full 7,500 a second is placed with a median
 of 55 ms, so on one host the limit is its processors. An earlier run on nine hosts placed 89% with 293 late answers: round robin
 over a multiple of three hosts puts every site's first node, which leads at first, on the same three.
 

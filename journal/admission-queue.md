@@ -24,7 +24,7 @@ Each row includes those above it. A cell is placed per second; late answers; unk
 | A window of at most 1,024 that halves at most, and no standing queue | 3,440; 0; 1,177, with over 8,192 requests open | 4,000; 0; 0 |
 | Overdue requests refused when an overload begins; 16,384 connections | 4,414; 0; 0 | |
 | The same beside background snapshots and a young generation of at most 64 MiB | 2,837; 0; 0, with a wait of 1,957 ms | 3,752; 0; 0 |
-| The final build | See [performance](../docs/performance.md#overload-at-one-origin) | |
+| The final build | See [performance](earlier-figures.md#overload-at-one-origin) | |
 
 No run restarted a resident task, not even those of 0.2.0: its late answers were reproduced, and its lapsed leases were not. It refused 55% of the urgent requests,
 as of the others.

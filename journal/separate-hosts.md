@@ -94,7 +94,7 @@ began 7 s later, and partitions lasted 8 or 9 s. A simulation chose the busiest 
 | 2 | A whole origin | The leader of another origin |
 | 3 | The whole busiest host | A whole origin |
 
-Neither run had a violation; [performance](../docs/performance.md#power-loss-and-partitions) has the figures. Each task process
+Neither run had a violation; [performance](earlier-figures.md#power-loss-and-partitions) has the figures. Each task process
 also appended its token and the time to a file, ten times a second. Those files, which the nodes do not write, show 5,122 executions.
 None of the 2,616 that followed another overlapped it, the shortest gap was 40 ms, and all 491 preloaded tasks were working at the end.
 
@@ -154,7 +154,7 @@ the earlier run. C2 placed 1,269 a second against 832, in one run each, and was 
 12 sites ran on one host of 8 cores, with 300 tasks per origin in each burst, so that the origins' bounded tables filled early. The
 first `cluster up` failed with "Address already in use": that host's ephemeral ports start at 16384. 26dee05 addresses that.
 
-[Wait and disk were flat, and memory was not](../docs/performance.md#repeated-bursts). Resident MiB:
+[Wait and disk were flat, and memory was not](earlier-figures.md#repeated-bursts). Resident MiB:
 
 | Minute | 1 | 5 | 10 | 15 | 20 | 25 | 30 | 50 s after the load |
 |---|---|---|---|---|---|---|---|---|
@@ -225,8 +225,8 @@ sample the nodes' processors in that run, so a regression of the client past sat
 
 ### Soak and listings
 
-Each ran on an otherwise idle host of 8 cores. The [soak](../docs/performance.md#repeated-bursts) placed all 162,000 offloads and was
-flat; its largest node never exceeded 241 MiB at the end of a minute. In the five [listing runs](../docs/performance.md#listing-and-status),
+Each ran on an otherwise idle host of 8 cores. The [soak](earlier-figures.md#repeated-bursts) placed all 162,000 offloads and was
+flat; its largest node never exceeded 241 MiB at the end of a minute. In the five [listing runs](earlier-figures.md#listing-and-status),
 the three with 15,000 tasks at one site had a wait p99 of 486, 384 and 52 ms beside eight listings. An earlier build on 32 cores had at
 most 175 ms. We did not trace that.
 
