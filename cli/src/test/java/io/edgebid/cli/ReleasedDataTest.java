@@ -1,5 +1,7 @@
 package io.edgebid.cli;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.HashMap;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedDataTest {
     private static final List<String> EXECUTION_FIELDS =
             List.of("state", "site", "machine", "fencing_token", "ready", "endpoint");
+
+    private static final List<String> RESOURCE_FIELDS = List.of("accelerator_slots", "memory_mib", "uplink_mbps");
 
     @TempDir
     Path root;
@@ -103,9 +107,31 @@ class ReleasedDataTest {
                     "event " + index, events.get(index), stored.get("events").get(index));
         }
         assertThat(city.getJson(site, "/v1/site").get("draining_machines")).isEqualTo(stored.get("draining_machines"));
-        waitUntil(
-                site + " has committed " + stored.get("committed"),
-                () -> city.getJson(site, "/v1/site").get("committed").equals(stored.get("committed")));
+        // A site that starts seconds after another loses its guests to a recovery, so the stored total may not return.
+        JsonNode storedSites = city.readJson("answers.json").get("sites");
+        Map<String, JsonNode> tasksByOrigin = new HashMap<>();
+        storedSites.forEachEntry((origin, storedSite) -> tasksByOrigin.put(origin, storedSite.get("tasks")));
+        assertThat(sumCommitments(site, tasksByOrigin)).isEqualTo(stored.get("committed"));
+        waitUntil(site + " has committed exactly what its tasks need", () -> {
+            for (String origin : List.copyOf(tasksByOrigin.keySet())) {
+                tasksByOrigin.put(origin, city.getJson(origin, "/v1/tasks").get("tasks"));
+            }
+            return city.getJson(site, "/v1/site").get("committed").equals(sumCommitments(site, tasksByOrigin));
+        });
+    }
+
+    /** Adds up the tasks that run at {@code site}, and the forwarding of its own that run elsewhere. */
+    private static JsonNode sumCommitments(String site, Map<String, JsonNode> tasksByOrigin) {
+        ObjectNode total = JsonNodeFactory.instance.objectNode();
+        RESOURCE_FIELDS.forEach(name -> total.put(name, 0));
+        tasksByOrigin.forEach((origin, tasks) -> tasks.forEach(task -> {
+            if (task.path("site").asText().equals(site)) {
+                RESOURCE_FIELDS.forEach(name -> total.put(name, total.get(name).asInt() + task.get(name).asInt()));
+            } else if (origin.equals(site) && task.hasNonNull("site")) {
+                total.put("uplink_mbps", total.get("uplink_mbps").asInt() + task.path("forwarding_mbps").asInt());
+            }
+        }));
+        return total;
     }
 
     /** {@code actual} may have more fields, and more elements at the end of an array. */
