@@ -95,7 +95,7 @@ Giving the drain's winner to the offload would have kept its progress. It was re
 
 ## Open faults
 
-Seeds 1 to 100,000 ran on da02c3df, and two failed: 10855 and 34783 above. They were not run again after those fixes.
+Seeds 1 to 100,000 ran on da02c3df, and two failed: 10855 and 34783 above. All pass on d923dcef.
 Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. Ten of them now pass. That range was not run again.
 
 Seeds 240,001 to 241,500 ran on 5e26c71c, and **240732** (`run_after_completion`) failed. It is open. An isolated worker delivered its completion after its lease had lapsed

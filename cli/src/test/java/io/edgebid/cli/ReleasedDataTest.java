@@ -1,13 +1,13 @@
 package io.edgebid.cli;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.HashMap;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -126,9 +126,13 @@ class ReleasedDataTest {
         RESOURCE_FIELDS.forEach(name -> total.put(name, 0));
         tasksByOrigin.forEach((origin, tasks) -> tasks.forEach(task -> {
             if (task.path("site").asText().equals(site)) {
-                RESOURCE_FIELDS.forEach(name -> total.put(name, total.get(name).asInt() + task.get(name).asInt()));
+                RESOURCE_FIELDS.forEach(name ->
+                        total.put(name, total.get(name).asInt() + task.get(name).asInt()));
             } else if (origin.equals(site) && task.hasNonNull("site")) {
-                total.put("uplink_mbps", total.get("uplink_mbps").asInt() + task.path("forwarding_mbps").asInt());
+                total.put(
+                        "uplink_mbps",
+                        total.get("uplink_mbps").asInt()
+                                + task.path("forwarding_mbps").asInt());
             }
         }));
         return total;
