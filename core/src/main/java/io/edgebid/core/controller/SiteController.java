@@ -167,7 +167,7 @@ public final class SiteController {
         components.bidder.reviseBids();
         do {
             components.manager.advanceNegotiations(this::endTransaction);
-        } while (components.roomMaker.advance(this::endTransaction)
+        } while (components.reclaimer.advance(this::endTransaction)
                 || components.requests.getAdmission().admitWaiting(this::endTransaction));
         components.eventQueries.reviewWaitingQueries();
     }

@@ -13,20 +13,20 @@ final class StatusTable {
     private static final long STATUS_LIFETIME_NANOS = 1_000_000_000;
 
     private final EventLoop loop;
-    private final Map<Integer, Peer> peersByNode = new TreeMap<>();
+    private final Map<Integer, ReceivedStatus> peersByNode = new TreeMap<>();
 
     private final Map<Integer, AdvertisedFormat> formatsByNode = new TreeMap<>();
 
     private record AdvertisedFormat(long incarnation, int version) {}
 
-    record Peer(Endpoint endpoint, PeerStatus status, long receivedNanos) {}
+    record ReceivedStatus(Endpoint endpoint, PeerStatus status, long receivedNanos) {}
 
     StatusTable(EventLoop loop) {
         this.loop = loop;
     }
 
     void recordStatus(Endpoint sender, PeerStatus status) {
-        peersByNode.put(sender.node(), new Peer(sender, status, loop.nanoTime()));
+        peersByNode.put(sender.node(), new ReceivedStatus(sender, status, loop.nanoTime()));
     }
 
     void recordFormat(Endpoint sender, int version) {
@@ -44,21 +44,21 @@ final class StatusTable {
         peersByNode.values().removeIf(peer -> nowNanos - peer.receivedNanos() > STATUS_LIFETIME_NANOS);
     }
 
-    Optional<Peer> findPeer(int node) {
+    Optional<ReceivedStatus> findPeer(int node) {
         return Optional.ofNullable(peersByNode.get(node));
     }
 
     /** Returns the endpoint of {@code node}, with incarnation 0 if it has no status. */
     Endpoint getEndpoint(int node) {
-        return findPeer(node).map(Peer::endpoint).orElseGet(() -> new Endpoint(node, 0));
+        return findPeer(node).map(ReceivedStatus::endpoint).orElseGet(() -> new Endpoint(node, 0));
     }
 
     /** Returns the peers in ascending order of node index. */
-    Collection<Peer> listPeers() {
+    Collection<ReceivedStatus> listPeers() {
         return peersByNode.values();
     }
 
     boolean hasStatus(Predicate<PeerStatus> predicate) {
-        return listPeers().stream().map(Peer::status).anyMatch(predicate);
+        return listPeers().stream().map(ReceivedStatus::status).anyMatch(predicate);
     }
 }

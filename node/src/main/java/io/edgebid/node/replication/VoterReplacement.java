@@ -126,7 +126,7 @@ final class VoterReplacement {
                         && !peer.status().getWithdrawn()
                         && !LogOrder.isNewer(peer.status().getPosition().getGroup(), leader.getGroup())
                         && !leader.getState().isKnownMember(peer.endpoint()))
-                .map(StatusTable.Peer::endpoint)
+                .map(StatusTable.ReceivedStatus::endpoint)
                 .toList();
     }
 

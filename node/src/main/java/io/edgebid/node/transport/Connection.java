@@ -37,12 +37,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     private final FrameCodec codec = new FrameCodec();
     private final Future<?> handshakeTimeout;
     private final ArrivalClock arrivalClock;
-    private final @Nullable Peer dialedPeer;
-    private @Nullable Peer authenticatedPeer;
+    private final @Nullable PeerLink dialedPeer;
+    private @Nullable PeerLink authenticatedPeer;
     private boolean closed;
 
     /** {@code channel} is connected. {@code dialedPeer} is null for an accepted one. */
-    Connection(Transport transport, Channel channel, PeerTls tls, @Nullable Peer dialedPeer) {
+    Connection(Transport transport, Channel channel, PeerTls tls, @Nullable PeerLink dialedPeer) {
         this.transport = transport;
         this.channel = channel;
         this.dialedPeer = dialedPeer;
@@ -130,7 +130,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
         }
     }
 
-    private void handleFrame(Peer sender, FrameCodec.ReceivedFrame received) {
+    private void handleFrame(PeerLink sender, FrameCodec.ReceivedFrame received) {
         if (sender.isInSite()
                 || received.frame().hasEnvelope()
                 || received.frame().hasBlobTransfer()) {
@@ -168,7 +168,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     @Override
     public void onHandshakeCompleted() {
         handshakeTimeout.cancel(/* mayInterruptIfRunning= */ false);
-        Peer peer = authorizePeer();
+        PeerLink peer = authorizePeer();
         if (peer != null) {
             authenticatedPeer = peer;
             if (!peer.isInSite() && !peer.isForBlobs() && !transport.hasSharedClock()) {
@@ -180,7 +180,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     }
 
     /** Returns null, having closed the connection, if the other end is not an acceptable peer. */
-    private @Nullable Peer authorizePeer() {
+    private @Nullable PeerLink authorizePeer() {
         try {
             NodeId id = PeerTls.readPeerId(engine);
             if (dialedPeer != null && !dialedPeer.getId().equals(id)) {
@@ -195,7 +195,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
 
     private void rejectPeer(String reason) {
         if (!closed) {
-            Peer peer = authenticatedPeer != null ? authenticatedPeer : dialedPeer;
+            PeerLink peer = authenticatedPeer != null ? authenticatedPeer : dialedPeer;
             String name = peer == null ? "" : peer.getId() + " at ";
             transport.logWarning("closed the connection with " + name + channel.remoteAddress() + ": " + reason);
             close();

@@ -45,7 +45,7 @@ final class DialScheduler {
             this.maxConcurrentDialCount = maxConcurrentDialCount;
         }
 
-        static Priority of(Peer peer) {
+        static Priority of(PeerLink peer) {
             return peer.isInSite() ? IN_SITE : peer.hasQueuedFrames() ? FRAMES_QUEUED : BACKGROUND;
         }
     }
@@ -60,47 +60,47 @@ final class DialScheduler {
     }
 
     private final EventLoop loop;
-    private final Consumer<Peer> dialer;
-    private final Map<Peer, DialHistory> histories = new HashMap<>();
-    private final Map<Peer, Long> permitExpiryNanos = new HashMap<>();
+    private final Consumer<PeerLink> dialer;
+    private final Map<PeerLink, DialHistory> histories = new HashMap<>();
+    private final Map<PeerLink, Long> permitExpiryNanos = new HashMap<>();
     /** Least recently dialed first. */
-    private final Set<Peer> waitingPeers = new LinkedHashSet<>();
+    private final Set<PeerLink> waitingPeers = new LinkedHashSet<>();
 
-    private Set<Peer> keptPeers = Set.of();
+    private Set<PeerLink> keptPeers = Set.of();
     private long backgroundResumeNanos;
     private long nextScanNanos = Long.MAX_VALUE;
 
     /** {@code dialer} starts a dial, whose end must be reported to {@link #onDialEnded}. */
-    DialScheduler(EventLoop loop, Consumer<Peer> dialer) {
+    DialScheduler(EventLoop loop, Consumer<PeerLink> dialer) {
         this.loop = loop;
         this.dialer = dialer;
     }
 
-    Set<Peer> getKeptPeers() {
+    Set<PeerLink> getKeptPeers() {
         return keptPeers;
     }
 
-    void setKeptPeers(Collection<Peer> peers) {
+    void setKeptPeers(Collection<PeerLink> peers) {
         keptPeers = Set.copyOf(peers);
         // In directory order, all nodes of a city would dial the same node at the same time.
-        List<Peer> shuffled = new ArrayList<>(peers);
+        List<PeerLink> shuffled = new ArrayList<>(peers);
         Collections.shuffle(shuffled);
         shuffled.forEach(this::requestDial);
     }
 
     /** Dials {@code peer} when its backoff and priority allow, if it still needs a connection then. */
-    void requestDial(Peer peer) {
+    void requestDial(PeerLink peer) {
         if (needsDial(peer)) {
             waitingPeers.add(peer);
             scheduleScan(loop.nanoTime());
         }
     }
 
-    void onHandshakeStarted(Peer peer) {
+    void onHandshakeStarted(PeerLink peer) {
         holdPermit(peer, HANDSHAKE_PERMIT_NANOS);
     }
 
-    void onDialEnded(Peer peer) {
+    void onDialEnded(PeerLink peer) {
         DialHistory history = getHistory(peer);
         history.inProgress = false;
         if (permitExpiryNanos.remove(peer) != null) {
@@ -112,7 +112,7 @@ final class DialScheduler {
         requestDial(peer);
     }
 
-    void onDisconnected(Peer peer) {
+    void onDisconnected(PeerLink peer) {
         DialHistory history = getHistory(peer);
         if (loop.nanoTime() - history.lastAttemptNanos > STABLE_CONNECTION_NANOS) {
             history.attemptCount = 0;
@@ -136,7 +136,7 @@ final class DialScheduler {
         nextScanNanos = Long.MAX_VALUE;
         permitExpiryNanos.values().removeIf(expiryNanos -> expiryNanos <= nowNanos);
         long earliestNanos = Long.MAX_VALUE;
-        for (Peer peer : List.copyOf(waitingPeers)) {
+        for (PeerLink peer : List.copyOf(waitingPeers)) {
             long dueNanos = computeDueTime(peer, nowNanos);
             if (dueNanos <= nowNanos) {
                 dialIfNeeded(peer, nowNanos);
@@ -147,7 +147,7 @@ final class DialScheduler {
         scheduleScan(earliestNanos);
     }
 
-    private void dialIfNeeded(Peer peer, long nowNanos) {
+    private void dialIfNeeded(PeerLink peer, long nowNanos) {
         waitingPeers.remove(peer);
         if (!needsDial(peer)) {
             return;
@@ -161,13 +161,13 @@ final class DialScheduler {
         dialer.accept(peer);
     }
 
-    private void holdPermit(Peer peer, long durationNanos) {
+    private void holdPermit(PeerLink peer, long durationNanos) {
         if (!peer.isInSite()) {
             permitExpiryNanos.put(peer, loop.nanoTime() + durationNanos);
         }
     }
 
-    private long computeDueTime(Peer peer, long nowNanos) {
+    private long computeDueTime(PeerLink peer, long nowNanos) {
         Priority priority = Priority.of(peer);
         if (permitExpiryNanos.size() >= priority.maxConcurrentDialCount) {
             return nowNanos + CONNECT_PERMIT_NANOS;
@@ -180,13 +180,13 @@ final class DialScheduler {
         return priority == Priority.BACKGROUND ? Math.max(dueNanos, backgroundResumeNanos) : dueNanos;
     }
 
-    private boolean needsDial(Peer peer) {
+    private boolean needsDial(PeerLink peer) {
         return !peer.isConnected()
                 && (peer.hasQueuedFrames() || keptPeers.contains(peer))
                 && !getHistory(peer).inProgress;
     }
 
-    private DialHistory getHistory(Peer peer) {
+    private DialHistory getHistory(PeerLink peer) {
         return histories.computeIfAbsent(peer, _ -> new DialHistory());
     }
 }

@@ -58,9 +58,9 @@ public final class Transport implements Network {
     private final DialScheduler blobDialScheduler;
     private final AddressCache addressCache;
     private final TlsStream.Buffers buffers = new TlsStream.Buffers();
-    private final Map<NodeId, Peer> peers = new HashMap<>();
-    private final Map<NodeId, Peer> blobPeers = new HashMap<>();
-    private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
+    private final Map<NodeId, PeerLink> peers = new HashMap<>();
+    private final Map<NodeId, PeerLink> blobPeers = new HashMap<>();
+    private final Queue<PeerLink> unflushedPeers = new ArrayDeque<>();
     private final SequencedSet<Connection> incomingHandshakes = new LinkedHashSet<>();
     private Map<NodeId, PeerEntry> entries;
     private PeerTls tls;
@@ -132,7 +132,7 @@ public final class Transport implements Network {
 
     @Override
     public void send(NodeId destination, Frame frame) {
-        Peer peer = findPeer(destination, frame.hasBlobTransfer());
+        PeerLink peer = findPeer(destination, frame.hasBlobTransfer());
         if (peer != null && peer.isForBlobs() && !peer.isConnected() && isAppended(destination)) {
             // This is a request. The node opens a connection for the chunks with which it replies.
             peer = findPeer(destination, /* forBlobs= */ false);
@@ -165,7 +165,7 @@ public final class Transport implements Network {
         entries = newEntries;
         tls = newTls;
         long delayNanos = 0;
-        for (Peer peer : Stream.concat(peers.values().stream(), blobPeers.values().stream())
+        for (PeerLink peer : Stream.concat(peers.values().stream(), blobPeers.values().stream())
                 .toList()) {
             for (Connection connection : peer.listConnections()) {
                 loop.schedule(delayNanos, connection::closeIfRevoked);
@@ -181,26 +181,26 @@ public final class Transport implements Network {
     }
 
     public ConnectionStatus getConnectionStatus() {
-        Collection<Peer> keptPeers = dialScheduler.getKeptPeers();
+        Collection<PeerLink> keptPeers = dialScheduler.getKeptPeers();
         return new ConnectionStatus(keptPeers.size(), (int)
-                keptPeers.stream().filter(Peer::isConnected).count());
+                keptPeers.stream().filter(PeerLink::isConnected).count());
     }
 
     /** Returns null for this node itself and for one that the directory does not admit. */
     @Nullable
-    Peer findPeer(NodeId id, boolean forBlobs) {
-        Map<NodeId, Peer> table = forBlobs ? blobPeers : peers;
-        Peer peer = table.get(id);
+    PeerLink findPeer(NodeId id, boolean forBlobs) {
+        Map<NodeId, PeerLink> table = forBlobs ? blobPeers : peers;
+        PeerLink peer = table.get(id);
         if (peer == null && !id.equals(self) && isAccepted(id)) {
-            peer = new Peer(self, id, loop, forBlobs);
+            peer = new PeerLink(self, id, loop, forBlobs);
             table.put(id, peer);
         }
         return peer;
     }
 
     /** Returns the peer that a completed handshake names, if the current directory and authorities admit it. */
-    Peer authorizePeer(NodeId id, SSLEngine handshake) throws SSLException, CertificateException {
-        Peer peer = findPeer(id, PeerTls.isForBlobs(handshake));
+    PeerLink authorizePeer(NodeId id, SSLEngine handshake) throws SSLException, CertificateException {
+        PeerLink peer = findPeer(id, PeerTls.isForBlobs(handshake));
         if (peer == null) {
             throw new CertificateException(id + " is not a peer in the directory");
         }
@@ -241,7 +241,7 @@ public final class Transport implements Network {
         incomingHandshakes.remove(connection);
     }
 
-    void onConnected(Peer peer, Connection connection) {
+    void onConnected(PeerLink peer, Connection connection) {
         peer.addConnection(connection);
         PeerEntry entry = entries.get(peer.getId());
         if (connection.isDialed()) {
@@ -251,7 +251,7 @@ public final class Transport implements Network {
         }
     }
 
-    void onDisconnected(Peer peer, Connection connection) {
+    void onDisconnected(PeerLink peer, Connection connection) {
         peer.removeConnection(connection);
         getDialScheduler(peer).onDisconnected(peer);
         // A connection for blobs says nothing about the other one.
@@ -260,7 +260,7 @@ public final class Transport implements Network {
         }
     }
 
-    void onDialFailed(Peer peer) {
+    void onDialFailed(PeerLink peer) {
         if (!peer.isConnected()) {
             peer.discardFrames();
             if (!peer.isForBlobs()) {
@@ -279,7 +279,7 @@ public final class Transport implements Network {
     }
 
     /** All frames that one pass of the event loop sends to a peer share a TLS record and a system call. */
-    private void queueFrame(Peer peer, Frame frame, long sentNanos) {
+    private void queueFrame(PeerLink peer, Frame frame, long sentNanos) {
         boolean hadQueuedFrames = peer.hasQueuedFrames();
         peer.queueFrame(frame, sentNanos);
         if (hadQueuedFrames) {
@@ -295,7 +295,7 @@ public final class Transport implements Network {
         unflushedPeers.add(peer);
     }
 
-    private DialScheduler getDialScheduler(Peer peer) {
+    private DialScheduler getDialScheduler(PeerLink peer) {
         return peer.isForBlobs() ? blobDialScheduler : dialScheduler;
     }
 
@@ -305,7 +305,7 @@ public final class Transport implements Network {
         }
     }
 
-    private void dialPeer(Peer peer) {
+    private void dialPeer(PeerLink peer) {
         // A loop that shuts down closes every connection, which would otherwise be dialed again.
         if (loop.isClosed()) {
             return;
@@ -326,7 +326,7 @@ public final class Transport implements Network {
         });
     }
 
-    private void connectSocket(Peer peer, InetSocketAddress address) {
+    private void connectSocket(PeerLink peer, InetSocketAddress address) {
         int timeoutMillis = peer.isInSite() ? IN_SITE_CONNECT_TIMEOUT_MILLIS : CROSS_SITE_CONNECT_TIMEOUT_MILLIS;
         // The TLS engine is created only once connected, which keeps retries to a dead node cheap.
         ChannelFuture connecting = loop.createBootstrap()

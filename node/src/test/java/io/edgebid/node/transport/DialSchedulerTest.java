@@ -13,9 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DialSchedulerTest {
     private final ManualEventLoop loop = new ManualEventLoop();
-    private final List<Peer> dials = new ArrayList<>();
+    private final List<PeerLink> dials = new ArrayList<>();
     private final DialScheduler scheduler = new DialScheduler(loop, dials::add);
-    private final List<Peer> remotePeers = IntStream.range(0, 20)
+    private final List<PeerLink> remotePeers = IntStream.range(0, 20)
             .mapToObj(index -> createPeer("remote-" + index))
             .toList();
 
@@ -27,15 +27,15 @@ class DialSchedulerTest {
         loop.advanceMillis(900);
         assertThat(dials).hasSize(1);
 
-        List<Peer> urgentPeers = List.of(createPeer("local"), createPeer("destination"));
-        for (Peer peer : urgentPeers) {
+        List<PeerLink> urgentPeers = List.of(createPeer("local"), createPeer("destination"));
+        for (PeerLink peer : urgentPeers) {
             peer.queueFrame(TestFrames.createEnvelope(1), 0);
             scheduler.requestDial(peer);
         }
         loop.advanceMillis(0);
 
         assertThat(dials).hasSize(3).containsAll(urgentPeers);
-        urgentPeers.forEach(Peer::discardFrames);
+        urgentPeers.forEach(PeerLink::discardFrames);
     }
 
     @Test
@@ -62,7 +62,7 @@ class DialSchedulerTest {
     @ParameterizedTest
     @CsvSource({"local, 100", "remote, 5000"})
     void retriesWithBoundedBackoffUntilNoLongerKept(String site, int maxBackoffMillis) {
-        Peer peer = createPeer(site);
+        PeerLink peer = createPeer(site);
         scheduler.setKeptPeers(List.of(peer));
         for (int attempt = 1; attempt <= 50; attempt++) {
             for (int millis = 0; millis < maxBackoffMillis && dials.size() < attempt; millis++) {
@@ -78,7 +78,7 @@ class DialSchedulerTest {
         assertThat(dials).hasSize(50);
     }
 
-    private Peer createPeer(String site) {
-        return new Peer(new NodeId("local", 0), new NodeId(site, 1), loop, /* forBlobs= */ false);
+    private PeerLink createPeer(String site) {
+        return new PeerLink(new NodeId("local", 0), new NodeId(site, 1), loop, /* forBlobs= */ false);
     }
 }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Frees capacity at the origin for a task that no site could take, by moving tasks that can go further. */
-public final class RoomMaker {
+public final class CapacityReclaimer {
     /** Bounds the plans that one review computes. */
     private static final int MAX_WAITING_COUNT = 256;
     /** Bounds the moves that one task causes. */
@@ -62,7 +62,7 @@ public final class RoomMaker {
     private final List<Waiter> waiters = new ArrayList<>();
     private final ScanBudget scanBudget = new ScanBudget();
 
-    public RoomMaker(
+    public CapacityReclaimer(
             LeaderContext context,
             CapacityPolicy capacity,
             ClaimTable claims,

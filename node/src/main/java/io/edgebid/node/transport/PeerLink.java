@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Another node: one connection to it, and the frames not yet written to that connection. */
-final class Peer {
+final class PeerLink {
     /** Enough for the chunks of a Raft snapshot. */
     private static final int IN_SITE_QUEUE_BYTES = 8 << 20;
 
@@ -42,7 +42,7 @@ final class Peer {
     private int queuedBytes;
     private long queueStartNanos;
 
-    Peer(NodeId self, NodeId id, EventLoop loop, boolean forBlobs) {
+    PeerLink(NodeId self, NodeId id, EventLoop loop, boolean forBlobs) {
         this.forBlobs = forBlobs;
         this.id = id;
 
