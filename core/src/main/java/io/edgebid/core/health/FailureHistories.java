@@ -94,6 +94,12 @@ public final class FailureHistories {
                 >= MAX_SUSPECT_COUNT;
     }
 
+    /** Returns whether a location at {@code site} is that of a failed execution, and not only of {@link #addPenalty}. */
+    public static boolean hasFailedExecution(FailureHistory history, String site) {
+        return history.getLocationsList().stream()
+                .anyMatch(location -> location.getSite().equals(site) && location.getFailureCount() > 0);
+    }
+
     public static @Nullable FailureLocation findLocation(FailureHistoryOrBuilder history, String site, int machine) {
         for (FailureLocation location : history.getLocationsList()) {
             if (location.getMachine() == machine && location.getSite().equals(site)) {

@@ -76,7 +76,7 @@ public final class CapacityPolicy {
                 terms,
                 isEligible.and(machine -> demand.withoutUplink().fitsIn(selector.getTaskRoom(machine, claimed))));
         boolean fits = !(admission instanceof Admission.Declined(DeclineReason reason))
-                || Demand.allowsLastResort(reason, terms);
+                || Demand.allowsLastResort(context.getSiteId(), reason, terms);
         if (fits && demand.fitsIn(getSiteRoom(terms.getSpec().getPriority(), claimed))) {
             return admission;
         }

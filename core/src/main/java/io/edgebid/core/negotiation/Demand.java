@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.health.FailureHistories;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Announcement;
@@ -75,14 +76,17 @@ public record Demand(
         return placed && cause != MoveCause.MOVE_CAUSE_FAILURE;
     }
 
-    /** Returns whether a site that declined for {@code reason} takes the task as a last resort. */
-    public static boolean allowsLastResort(@Nullable DeclineReason reason, AnnouncementOrBuilder terms) {
+    /** Returns whether {@code site}, which declined for {@code reason}, takes the task as a last resort. */
+    public static boolean allowsLastResort(String site, @Nullable DeclineReason reason, AnnouncementOrBuilder terms) {
         if (reason != DeclineReason.DECLINE_REASON_FAILED) {
             return reason == DeclineReason.DECLINE_REASON_QUARANTINED && !terms.getRunning();
         }
         // A failing task would gain nothing, and a working one should not take the risk for another's sake.
         return switch (terms.getCause()) {
-            case MOVE_CAUSE_FAILURE, MOVE_CAUSE_WATERMARK, MOVE_CAUSE_MAKE_ROOM -> false;
+            case MOVE_CAUSE_FAILURE, MOVE_CAUSE_MAKE_ROOM -> false;
+            // These are prepared, and another failed preparation would not stop the task.
+            case MOVE_CAUSE_WATERMARK, MOVE_CAUSE_RETURN ->
+                !FailureHistories.hasFailedExecution(terms.getFailures(), site);
             default -> true;
         };
     }
@@ -100,10 +104,12 @@ public record Demand(
                                 ? spec
                                 : spec.toBuilder().clearParameters().build())
                 .setRunning(sourceSite != null)
-                .setLastResort(targetSite != null && cause != MoveCause.MOVE_CAUSE_RETURN)
                 .setCause(cause);
         if (failures != null) {
             announcement.setFailures(failures);
+        }
+        if (targetSite != null) {
+            announcement.setLastResort(allowsLastResort(targetSite, DeclineReason.DECLINE_REASON_FAILED, announcement));
         }
         return targetMachine == null ? announcement : announcement.setMachine(targetMachine);
     }

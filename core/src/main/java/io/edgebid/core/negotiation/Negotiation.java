@@ -52,7 +52,7 @@ final class Negotiation {
     boolean startLastResort() {
         boolean found = offers.values()
                 .removeIf(offer -> !offer.announcement.getLastResort()
-                        && Demand.allowsLastResort(offer.reason, offer.announcement));
+                        && Demand.allowsLastResort(offer.peer.getId(), offer.reason, offer.announcement));
         lastResort |= found;
         return found;
     }

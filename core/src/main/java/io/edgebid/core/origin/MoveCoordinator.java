@@ -336,7 +336,7 @@ public final class MoveCoordinator {
                 && !moves.getTask(move).hasPlacement()) {
             move.setState(new AwaitingCapacity());
             unplacedMoves.add(move);
-        } else if (!Demand.allowsLastResort(move.localDecline, move.demand.createAnnouncement())
+        } else if (!Demand.allowsLastResort(context.getSiteId(), move.localDecline, move.demand.createAnnouncement())
                 || !placeLocally(move)) {
             refuseUnplaced(move);
         }

@@ -14,6 +14,7 @@ import io.edgebid.core.proto.DrainView;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -115,6 +116,36 @@ class AutomaticCutoverTest extends AbstractCutoverTest {
     }
 
     @Test
+    void shedRetriesTheOnlyMachineWithRoomAfterFailedPreparations() {
+        startAtLowWatermark();
+        failPreparations(HOST, 100);
+
+        submitImmovableTask("peak");
+        city.advanceMillis(5000);
+        assertExecutionSites(TASK, ORIGIN);
+        assertThat(describeMoveEvents()).contains("PREPARATION_ABORTED host");
+        repairPreparations(HOST);
+
+        assertThat(awaitGapMillis(1, 10_000)).isLessThan(MAX_GAP_MILLIS);
+    }
+
+    @Test
+    void returnRetriesTheOnlyMachineWithRoomAfterFailedPreparations() {
+        startAtLowWatermark();
+        submitImmovableTask("peak");
+        awaitGapMillis(1, 3000);
+        failPreparations(ORIGIN, 100);
+
+        city.cancelTask(ORIGIN, "peak");
+        city.advanceMillis(8000);
+        assertExecutionSites(TASK, ORIGIN, HOST);
+        assertThat(describeMoveEvents()).contains("PREPARATION_ABORTED origin");
+        repairPreparations(ORIGIN);
+
+        assertThat(awaitGapMillis(2, 15_000)).isLessThan(2 * MAX_GAP_MILLIS);
+    }
+
+    @Test
     void shedPrefersATaskWithAWarmDestination() {
         city = CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 4, NO_CACHE))
@@ -165,5 +196,24 @@ class AutomaticCutoverTest extends AbstractCutoverTest {
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
         city.sendDrainRequest(SPARE, DrainRequest.newBuilder().setDraining(false));
         awaitReady(TASK);
+    }
+
+    private void startAtLowWatermark() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 4, WATERMARKS))
+                .addSite(createSiteWithPolicy(HOST, 4, NO_CACHE))
+                .startCity();
+        city.submitTask(ORIGIN, createTask(TASK).setMemoryMib(6144).setPriority(1));
+        submitImmovableTask("other");
+        awaitReady(TASK);
+    }
+
+    private void submitImmovableTask(String taskId) {
+        assertPlaced(
+                city.submitTask(ORIGIN, createTask(taskId).setModel("other").setLatencyLimitMs(1)), ORIGIN);
+    }
+
+    private void repairPreparations(String site) {
+        city.listNodes(site).forEach(node -> node.getProcessModel().setPreparationFailures(_ -> Fault.NEVER));
     }
 }
