@@ -4,18 +4,13 @@ import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.PlacementPhase;
-import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
-import io.edgebid.core.proto.SiteMessage;
 
 /** Turns what workers report about executions into changes of their reservations. */
 final class ExecutionRecorder {
@@ -117,18 +112,6 @@ final class ExecutionRecorder {
         }
         relocations.consumeHold(reservation.getExecutionId(), ended);
         return ended;
-    }
-
-    /** The worker was cut off until its lease was over. The status names no attempt, so it frees no capacity by itself. */
-    void reportLateCompletion(Assignment assignment) {
-        context.send(
-                assignment.getOrigin(),
-                SiteMessage.newBuilder()
-                        .setStatus(PlacementStatus.newBuilder()
-                                .setAttempt(Attempt.newBuilder()
-                                        .setTaskId(assignment.getSpec().getId()))
-                                .setEpoch(FencingToken.getEpoch(assignment.getFencingToken()))
-                                .setPhase(PlacementPhase.PLACEMENT_PHASE_COMPLETED)));
     }
 
     /** In the transaction of the stop, so that no leader finds the task gone and the drain done. */

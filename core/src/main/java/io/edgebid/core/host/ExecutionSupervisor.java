@@ -11,6 +11,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.PeerTable;
@@ -49,6 +50,7 @@ public final class ExecutionSupervisor {
     private final PreparationTable preparations;
     private final CheckpointRequests checkpoints;
     private final ExecutionRecorder recorder;
+    private final LateCompletions lateCompletions;
     private final Relocator relocator;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
@@ -79,6 +81,7 @@ public final class ExecutionSupervisor {
 
         this.recorder = new ExecutionRecorder(
                 context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
+        this.lateCompletions = new LateCompletions(context, commands);
         this.relocator = new Relocator(
                 context, workers, selector, restarts, executions, relocations, preparations, checkpoints, running -> {
                     instructWorker(running);
@@ -117,25 +120,49 @@ public final class ExecutionSupervisor {
             Reservation reservation = reservations.findByExecutionId(status.getExecutionId());
             boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
-            if (reservation == null) {
+            if (status.hasAssignment()) {
+                handleCompletion(node, status, report.getShuttingDown());
+                context.endTransaction();
+            } else if (reservation == null) {
                 if (running) {
                     workers.getCommittees().recordUnknownExecution();
-                }
-                if (status.hasAssignment()) {
-                    recorder.reportLateCompletion(status.getAssignment());
                 }
                 commands.forgetExecution(node, status.getExecutionId());
             } else if (running) {
                 recorder.recordProgress(reservation, status);
             } else {
                 update(recorder.endExecution(reservation, status));
-                if (status.hasAssignment()) {
-                    // Or the next heartbeat would repeat the completion as a late one.
-                    commands.forgetExecution(node, status.getExecutionId());
-                }
                 context.endTransaction();
             }
         }
+    }
+
+    private void handleCompletion(int node, ExecutionStatus status, boolean shuttingDown) {
+        Reservation current = reservations.findByExecutionId(status.getExecutionId());
+        Reservation ended = reservations.findByHoldId(status.getAssignment().getHoldId());
+        // The origin may have given up the placement, and then releases the reservation whatever its state.
+        boolean late = true;
+        if (current != null) {
+            late = current.getState() != ReservationState.RESERVATION_STATE_CONFIRMED;
+            update(recorder.endExecution(current, status));
+        } else if (ended != null
+                && ended.getExecutionId() == 0
+                && FencingToken.of(ended.getEpoch(), ended.getStartCount())
+                        == status.getAssignment().getFencingToken()) {
+            late = ended.getState() != ReservationState.RESERVATION_STATE_COMPLETED;
+            update(ended.toBuilder().setState(ReservationState.RESERVATION_STATE_COMPLETED));
+        }
+        if (late) {
+            lateCompletions.addCompletion(node, status);
+        }
+        // A worker releases its lease only once its statuses fit in one frame, which must not depend on another site.
+        if (!late || shuttingDown) {
+            commands.forgetExecution(node, status.getExecutionId());
+        }
+    }
+
+    LateCompletions getLateCompletions() {
+        return lateCompletions;
     }
 
     /** Takes a status that has waited for its blob. */

@@ -19,11 +19,13 @@ import java.util.List;
 public final class Host {
     private final LeaderContext context;
     private final ExecutionSupervisor supervisor;
+    private final LateCompletions lateCompletions;
     private final ReservationTable reservations;
 
     public Host(LeaderContext context, ExecutionSupervisor supervisor) {
         this.context = context;
         this.supervisor = supervisor;
+        this.lateCompletions = supervisor.getLateCompletions();
         this.reservations = context.getLedger().getReservations();
     }
 
@@ -34,7 +36,7 @@ public final class Host {
     public boolean reportIfCompleted(String origin, String taskId) {
         List<Reservation> completed = reservations.listCompleted(origin, taskId);
         completed.forEach(supervisor::reportStatus);
-        return !completed.isEmpty();
+        return lateCompletions.reportIfCompleted(origin, taskId) || !completed.isEmpty();
     }
 
     /** The capacity then stays committed, and is listed in each lease renewal, until the origin confirms or releases it. */
@@ -146,6 +148,7 @@ public final class Host {
 
     /** Frees the attempt's capacity, at once if nothing can be running and otherwise once it has stopped. */
     public void release(String origin, Attempt attempt, boolean acknowledgementRequired) {
+        lateCompletions.handleRelease(origin, attempt);
         Reservation reservation = reservations.findByAttemptId(origin, attempt.getId());
         if (reservation != null && reservation.getExecutionId() != 0) {
             if (reservation.getState() != ReservationState.RESERVATION_STATE_RELEASING) {
@@ -163,6 +166,7 @@ public final class Host {
 
     /** Frees everything hosted for an origin that an operator has declared permanently stopped. */
     public void removeSite(String origin) {
+        lateCompletions.removeOrigin(origin);
         for (Departure departure : context.getLedger().listDepartures()) {
             if (departure.getOrigin().equals(origin)) {
                 context.write(LedgerRecord.newBuilder().setRemoveDepartureHoldId(departure.getHoldId()));

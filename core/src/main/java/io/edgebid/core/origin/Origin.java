@@ -395,7 +395,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                             .build(),
                     TaskState.TASK_STATE_COMPLETED);
         }
-        // A deposed leader would not know the attempts of its successor.
+        // The release also acknowledges a late completion. A deposed leader would not know its successor's attempts.
         context.requireLeadership();
         context.send(site, Placements.createRelease(status.getAttempt()));
     }

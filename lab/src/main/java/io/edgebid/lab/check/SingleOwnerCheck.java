@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /** P2: a task runs on one machine at a time, under increasing fencing tokens, and not after it has ended. */
 record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
     /** Enough connected time for an election and a retransmission. */
-    private static final long MAX_DELIVERY_US = 3_000_000;
+    static final long MAX_DELIVERY_US = 3_000_000;
     /** An origin revokes a site lease only after this much silence. */
     private static final long MIN_REVOCATION_US = 3_000_000;
 

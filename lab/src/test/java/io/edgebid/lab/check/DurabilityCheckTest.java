@@ -61,11 +61,11 @@ class DurabilityCheckTest extends CheckerFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"COMPLETED, 0", "LEASE_EXPIRED, 1"})
-    void allowsUnstartedMoveOfARerunWhenTheCompletionArrives(Reason firstStopReason, int expectedCount) {
+    @CsvSource({"COMPLETED, 8000, 0", "COMPLETED, 5500, 0", "COMPLETED, 4500, 1", "LEASE_EXPIRED, 8000, 1"})
+    void allowsUnstartedMoveOfARerunWhenTheCompletionArrives(Reason firstStopReason, double healMs, int expectedCount) {
         record.addSubmit(0, "a", createPlaced(0, DISTANT, true))
                 .addRun("a", DISTANT, 0, 0, 2000, firstStopReason)
-                .addPartition(DISTANT, 1000, 8000)
+                .addPartition(DISTANT, 1000, healMs)
                 .addRun("a", ORIGIN, 0, 6000, 8020, Reason.SUSPENDED)
                 .addRequest(new Offload(7990.0, "a", ORIGIN), createPlaced(8030, HOST, false))
                 .addHold("a", HOST, 8000, 8040);
