@@ -93,20 +93,15 @@ Giving the drain's winner to the offload would have kept its progress. It was re
 | 85891 | `move_without_cause` | The host had already committed capacity to move the task to another machine |
 | 62788 | `move_overdue` | The guests that protected the task were missing from the history |
 
-## Open faults
+## Fresh seeds
 
 Seeds 1 to 100,000 ran on da02c3df, and two failed: 10855 and 34783 above. All pass on d923dcef.
-Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. Ten of them now pass. That range was not run again.
+Seeds 120,001 to 240,000, which no fix had used, ran on 27634f4b, and eleven failed. That range was not run again.
 
-Seeds 240,001 to 241,500 ran on 5e26c71c, and **240732** (`run_after_completion`) failed. It is open. An isolated worker delivered its completion after its lease had lapsed
-and its reservation was released. The host relayed that status once, 0.9 s after the origin's machines had restarted, and it had no effect there. The host never repeated it,
-so the task ran again 3.2 s after the last fault had ended. Repeating the status until the origin acknowledges it should avoid this, so the check has no exception.
+Seeds 240,001 to 241,500 ran on 5e26c71c, and 240732 failed. It and one of the eleven, 193102, were fixed later: see [late completions](#late-completions) and
+[the penalty for a failed preparation](#the-penalty-for-a-failed-preparation).
 
-One of the eleven is open. In **193102** (`oscillation`), a site stayed above its watermark until 70 s. The only machine with room had failed to prepare the task at 7 s,
-and for the 64 s of that penalty its site declined each watermark move as `failed`. The move then came too late for the run to settle. Nothing oscillated.
-A background move could try a penalized machine sooner, so the check has no exception for this.
-
-Two were faults of the product:
+Of the other ten, two were faults of the product:
 
 | Seed | Rule | Cause | Remedy |
 |---|---|---|---|
@@ -124,3 +119,38 @@ Eight were errors of the checks:
 | 163172 | `not_started_without_fault` | A healed cut delivered the task's completion during the offload of its rerun, which ended the task before the start was reported |
 | 173837 | `not_started_without_fault` | The winner failed, and the task started at a third site before its shed was answered. The check took that execution for the source |
 | 187891 | `task_view` | The completion arrived after the worker's lease had lapsed, so the host could have restarted the task. The origin could not reach the host, and `cancelling` was the right answer |
+
+### Late completions
+
+In seed 240732 (`run_after_completion`), an isolated worker delivered its completion after its lease had lapsed and its reservation was released. The host relayed
+it once, while the origin was restarting, and the task ran again. A directed test found a second case: a completion whose reservation was being released was not relayed at all.
+
+| Option | Result |
+|---|---|
+| Only the worker repeats it | Lost if that worker crashes or shuts down first. Not built |
+| Only the leader repeats it | Lost in a failover. Not built |
+| A new ledger row | Survives both, but needs a new format and a limit of its own, and helps no site during an upgrade. Not built |
+| **Both repeat it, and a reservation that still exists records it** | Chosen. No message, field or constant is new |
+
+Origins of releases 0.2.0 and 0.3.0 already answer an obsolete status with a release, after their commit. The relayed attempt now quotes the execution id, so that release is the acknowledgement.
+Until then the host does not bid for the task. The seed's trace is unchanged up to the completion's arrival, and the fifth copy is acknowledged 2.0 s later.
+
+A completion is still lost if its reservation is gone, and both its worker and the leader crash before the origin is reachable. A timely completion is also lost
+if a release of the abandoned placement crosses its status and that status is dropped. That case is from reading the code; no seed has shown it.
+
+The checker's `mayLearnOfCompletion` had excused `started: false` for 5 s after any fault at the completing site. It now also requires that the path from
+that worker to the origin was never open for 3 s. The rest is unavoidable: a completion can arrive during a move of the rerun.
+
+### The penalty for a failed preparation
+
+In seed 193102 (`oscillation`), a site stayed above its watermark until 70 s. The only machine with room had been silent during a preparation at 7 s.
+Sheds and returns take no last resort, since [a task once kept going back to a broken machine](task-health.md#what-failed). That rule also covered
+failed preparations, which do not stop a task, and whose retries back off anyway.
+
+| Option | Result |
+|---|---|
+| No penalty for a silent machine | Any other passing failure would still block for a minute. Not built |
+| A shorter penalty | One more constant, and a broken machine would compete with sound ones sooner. Not built |
+| **A last resort for sheds and returns, at a site where no execution has failed** | Chosen. The seed's task moves at 11.6 s instead of 71.6 s |
+
+The origin decides this, so hosts need no upgrade. A move that makes room keeps the old rule, since it may stop its task unprepared.

@@ -58,7 +58,7 @@ A profile of 30 such sites on 8 cores shows neither: it is as flat as without th
 
 ## Random runs
 
-Seeds 1 to 100,000 pass on d923dcef. All 69 seeded bugs are detected there, in 161 s on 32 cores. Those seeds had guided fixes before. Of seeds that had not, about one in 11,000 failed; [two of those are open](prepared-moves.md#open-faults).
+Seeds 1 to 100,000 pass on d923dcef. All 69 seeded bugs are detected there, in 161 s on 32 cores. Those seeds had guided fixes before. Of seeds that had not, about one in 11,000 failed; [those are fixed](prepared-moves.md#fresh-seeds).
 
 ## A test that assumed a simultaneous start
 
