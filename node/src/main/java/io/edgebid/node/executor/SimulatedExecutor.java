@@ -46,7 +46,7 @@ public final class SimulatedExecutor implements TaskExecutor {
         try {
             return new Preparation(assignment, createInstance(assignment, nowNanos), nowNanos, onChanged);
         } catch (StartException e) {
-            return new FailedPreparation(e.toExecution());
+            return e.toExecution();
         }
     }
 
