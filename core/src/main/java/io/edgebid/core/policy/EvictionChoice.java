@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Chooses which tasks leave a site. An instance serves one decision, since it caches what the load reports say. */
@@ -30,9 +31,12 @@ final class EvictionChoice {
 
     private final PeerTable peers;
     private final Evictions evictions;
-    private final Map<TaskSpec, Long> nearestRoomNanosByShape = new HashMap<>();
-    /** For each model, the round trip within which sites report warm room for each total of tasks. */
-    private final Map<String, NavigableMap<Long, Long>> warmRadiiByModel = new HashMap<>();
+    private final Map<TaskSpec, Optional<Peer>> nearestDestinationsByShape = new HashMap<>();
+    /** For each model, the farthest site that each total of warm room needs. */
+    private final Map<String, NavigableMap<Long, Peer>> warmSitesByModel = new HashMap<>();
+
+    /** The candidates, sorted at their first use. */
+    private List<Peer> nearestFirst = List.of();
 
     EvictionChoice(PeerTable peers, Evictions evictions) {
         this.peers = peers;
@@ -97,47 +101,51 @@ final class EvictionChoice {
                 .setPriority(spec.getPriority())
                 .addAllAllowedDistricts(spec.getAllowedDistrictsList())
                 .build();
-        return nearestRoomNanosByShape.computeIfAbsent(shape, this::findNearestRoomNanos)
-                <= Timing.fromLatencyLimit(spec.getLatencyLimitMs());
+        return nearestDestinationsByShape
+                .computeIfAbsent(shape, this::findNearestDestination)
+                .filter(peer -> peer.isWithinLimit(Timing.fromLatencyLimit(spec.getLatencyLimitMs())))
+                .isPresent();
     }
 
     /** Returns whether the sites within the limit report warm room for more than {@code takenCount} tasks. */
     private boolean hasWarmDestination(TaskSpec spec, long takenCount) {
-        Map.Entry<Long, Long> radius = warmRadiiByModel
-                .computeIfAbsent(spec.getModel(), this::computeWarmRadii)
+        Map.Entry<Long, Peer> farthest = warmSitesByModel
+                .computeIfAbsent(spec.getModel(), this::indexWarmSites)
                 .higherEntry(takenCount);
-        return radius != null && radius.getValue() <= Timing.fromLatencyLimit(spec.getLatencyLimitMs());
+        return farthest != null && farthest.getValue().isWithinLimit(Timing.fromLatencyLimit(spec.getLatencyLimitMs()));
     }
 
-    private NavigableMap<Long, Long> computeWarmRadii(String model) {
+    private NavigableMap<Long, Peer> indexWarmSites(String model) {
         int modelHash = Models.hashName(model);
-        NavigableMap<Long, Long> countsByRttNanos = new TreeMap<>();
-        for (Peer peer : peers.getCandidates()) {
-            long count = peer.getLoad().countWarmRoom(modelHash);
+        NavigableMap<Long, Peer> sitesByTotal = new TreeMap<>();
+        long total = 0;
+        for (Peer peer : listNearestFirst()) {
+            int count = peer.getLoad().countWarmRoom(modelHash);
             if (count > 0) {
-                countsByRttNanos.merge(peer.getRtt().getUpperBoundNanos(), count, Long::sum);
+                total += count;
+                sitesByTotal.put(total, peer);
             }
         }
-        NavigableMap<Long, Long> radii = new TreeMap<>();
-        countsByRttNanos.forEach(
-                (rttNanos, count) -> radii.put(count + (radii.isEmpty() ? 0 : radii.lastKey()), rttNanos));
-        return radii;
+        return sitesByTotal;
     }
 
-    private long findNearestRoomNanos(TaskSpec shape) {
-        long nearestNanos = Long.MAX_VALUE;
+    private Optional<Peer> findNearestDestination(TaskSpec shape) {
         Resources demand = Resources.of(shape);
-        for (Peer peer : peers.getCandidates()) {
-            long rttNanos = peer.getRtt().getUpperBoundNanos();
-            if (rttNanos < nearestNanos
-                    && peer.getSite().isInAllowedDistrict(shape)
-                    && peer.getLoad().fitsReported(demand)
-                    && Quotas.findExceeded(
-                                    peer.getLoad().getReport().getQuotasList(), shape, MoveCause.MOVE_CAUSE_MAKE_ROOM)
-                            == null) {
-                nearestNanos = rttNanos;
-            }
+        return listNearestFirst().stream()
+                .filter(peer -> peer.getSite().isInAllowedDistrict(shape)
+                        && peer.getLoad().fitsReported(demand)
+                        && Quotas.findExceeded(
+                                        peer.getLoad().getReport().getQuotasList(),
+                                        shape,
+                                        MoveCause.MOVE_CAUSE_MAKE_ROOM)
+                                == null)
+                .findFirst();
+    }
+
+    private List<Peer> listNearestFirst() {
+        if (nearestFirst.isEmpty()) {
+            nearestFirst = peers.listNearestCandidates(Integer.MAX_VALUE);
         }
-        return nearestNanos;
+        return nearestFirst;
     }
 }
