@@ -1,6 +1,5 @@
 package io.edgebid.node.runtime;
 
-import io.edgebid.api.NodeHealth.Reason;
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.gateway.Gateway;
 import io.edgebid.core.leader.LeaderContext;
@@ -19,8 +18,6 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.CommitteeMessage;
 import io.edgebid.core.proto.Frame;
-import io.edgebid.core.proto.LeaderNotice;
-import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.RelayedEnvelope;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
@@ -35,7 +32,6 @@ import io.edgebid.node.platform.Platform;
 import io.edgebid.node.replication.ReplicatedLog;
 import io.edgebid.node.replication.SiteLog;
 import io.edgebid.node.validation.FrameFilter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,19 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
 public final class Node implements NodeService, PausableNode, FrameReceiver {
-    /** How long a shutdown waits for a leader if the worker has no lease, and for open requests once it has released it. */
-    private static final long SHUTDOWN_WAIT_TIMEOUT = Timing.fromMillis(2000);
-
-    /** When a whole site is stopped, its voters hear within this time that other workers still need their quorum. */
-    private static final long VOTER_EXIT_DELAY = Timing.fromMillis(300);
-
-    private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
-
     /** Bounds the rate of elections, since a peer repeats its input as soon as it sees a new leader. */
     private static final long FAILED_TERM_DELAY = Timing.fromMillis(100);
-
-    /** A live leader sends notices more often. After this a lower term is accepted, so a wrong one does not last. */
-    private static final long NOTICE_RETENTION = Timing.fromMillis(3000);
 
     private final NodeSettings settings;
     private final Platform platform;
@@ -69,26 +54,15 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final FallbackLease fallbackLease;
     private final Gateway gateway;
     private final FrameFilter filter;
+    private final LeaderTracker leaders;
+    private final NodeLifecycle lifecycle;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private Directory directory;
     private @Nullable LeaderRuntime leadership;
-    private @Nullable NodeId leader;
-    private LeaderNotice latestNotice = LeaderNotice.getDefaultInstance();
-    private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
-    private List<NodeId> connectedNodes = List.of();
-    private long noticeNanos = Timing.NEVER;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long failedTermCount;
-    private long shutdownDeadlineNanos;
-    /** When a worker of the site was last known to be shutting down. */
-    private long workerStoppingNanos = Timing.NEVER;
-
     private boolean gatewayTickScheduled;
-    private boolean joined;
     private boolean blobsCopied;
-    private boolean stopping;
-    private boolean leaseReleased;
-    private boolean stopped;
 
     public Node(NodeSettings settings, Platform platform, TaskExecutor executor, NodeObserver observer) {
         this.settings = settings;
@@ -96,7 +70,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.loop = platform.loop();
         this.observer = observer;
         this.directory = settings.directory();
-        Site site = directory.getSite(settings.id().site());
+        this.leaders = new LeaderTracker(platform.network(), this::handleLeaderChange);
+        Site site = getOwnSite();
         long incarnation = platform.random().nextLong();
         this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
         this.worker = new Worker(
@@ -113,6 +88,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
+        this.lifecycle = new NodeLifecycle(loop, log, worker, gateway, leaders);
     }
 
     public void start() {
@@ -125,10 +101,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void replaceDirectory(Directory newDirectory) {
         if (!Set.copyOf(newDirectory.getSites()).equals(Set.copyOf(directory.getSites()))) {
             directory = newDirectory;
-            log.replaceSite(directory.getSite(settings.id().site()));
-            worker.setMachines(
-                    directory.getSite(settings.id().site()).machines(),
-                    settings.id().index());
+            log.replaceSite(getOwnSite());
+            worker.setMachines(getOwnSite().machines(), settings.id().index());
             log.restartTerm();
         }
     }
@@ -138,30 +112,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
      * lease, answers open requests, and closes the log.
      */
     public void stop(long evacuationNanos, Runnable onStopped) {
-        stopping = true;
-        log.transferLeadership(() -> {
-            workerStoppingNanos = loop.nanoTime();
-            shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
-            worker.shutDown(loop.nanoTime(), evacuationNanos, () -> {
-                leaseReleased = true;
-                shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
-            });
-            closeWhenIdle(onStopped);
-        });
-    }
-
-    private void closeWhenIdle(Runnable onStopped) {
-        // Tasks may take minutes to move and stop. Without a leader, the end of the lease ends them.
-        boolean handingOver = !leaseReleased && loop.nanoTime() < worker.getLeaseExpiryNanos();
-        boolean idle = (leaseReleased && !gateway.hasOpenCalls())
-                || (!handingOver && loop.nanoTime() >= shutdownDeadlineNanos);
-        if (idle && (!log.isVoter() || loop.nanoTime() - workerStoppingNanos >= VOTER_EXIT_DELAY)) {
-            stopped = true;
+        lifecycle.shutDown(evacuationNanos, () -> {
             stopLeading();
             log.stop(onStopped);
-        } else {
-            loop.schedule(SHUTDOWN_POLL_INTERVAL, () -> closeWhenIdle(onStopped));
-        }
+        });
     }
 
     @Override
@@ -177,7 +131,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             sendToLeader(Frame.newBuilder()
                     .setRelayed(
                             RelayedEnvelope.newBuilder().setSite(sender.site()).setEnvelope(frame.getEnvelope())));
-        } else if (!stopped
+        } else if (!lifecycle.isStopped()
                 && (leadership != null || isFromLeader(frame) || frame.hasBlobTransfer() || frame.hasCommittee())) {
             Frame valid = filter.filterFrame(sender, frame);
             if (valid != null) {
@@ -239,7 +193,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                         controller -> controller.handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos));
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
             case REPLY -> gateway.handleReply(frame.getReply(), nowNanos);
-            case LEADER_NOTICE -> handleLeaderNotice(sender, frame.getLeaderNotice());
+            case LEADER_NOTICE -> leaders.handleNotice(sender, frame.getLeaderNotice(), log.isVoter(), nowNanos);
             case BLOB_TRANSFER -> blobs.handleTransfer(sender, frame.getBlobTransfer());
             case BLOB_COMMAND -> blobs.handleCommand(sender, frame.getBlobCommand());
             case BLOB_REPORT ->
@@ -270,39 +224,19 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     @Override
     public NodeStatus getStatus() {
-        // A restarted voter counts as failed until it has rejoined. Later changes of voters do not affect readiness.
-        boolean serving =
-                latestNotice.getReady() && worker.hasLease(loop.nanoTime()) && !stopping && !log.isWithdrawn();
         // A new voter is a whole copy of its site, as a backup needs, only once it has the blobs too.
         blobsCopied = log.isVoter() && (blobsCopied || blobs.hasBlobs(replica.viewBlobs(/* current= */ true)));
-        joined |= serving && (blobsCopied || log.isRedundant());
         return new NodeStatus(
-                serving && joined ? null : findNotReadyReason(),
+                lifecycle.findNotReadyReason(blobsCopied),
                 leadership != null,
                 blobsCopied,
                 schedulingDelay.isSaturated());
     }
 
-    private Reason findNotReadyReason() {
-        if (stopping) {
-            return Reason.STOPPING;
-        }
-        if (log.isWithdrawn()) {
-            return Reason.WITHDRAWN;
-        }
-        if (!worker.hasLease(loop.nanoTime())) {
-            return leader == null ? Reason.NO_LEADER : Reason.NO_WORKER_LEASE;
-        }
-        return latestNotice.getReady() ? Reason.JOINING : Reason.MEASURING_PEERS;
-    }
-
     /** Calls {@code onMeasured} at once if this node leads its site, and otherwise never. */
     public void measureSite(Consumer<SiteStatistics> onMeasured) {
         deliverIfLeading(controller -> onMeasured.accept(SiteStatistics.measureLedger(
-                controller.describeSite(),
-                directory.getSite(settings.id().site()).machines(),
-                replica.getLedger(),
-                loop.nanoTime())));
+                controller.describeSite(), getOwnSite().machines(), replica.getLedger(), loop.nanoTime())));
     }
 
     public List<Assignment> listRunningAssignments() {
@@ -348,7 +282,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private void startLeading(Ledger ledger) {
-        if (!stopped) {
+        if (!lifecycle.isStopped()) {
             LeaderContext context =
                     new LeaderContext(settings.id(), directory, ledger, platform.random(), loop.nanoTime());
             context.setMoveDurationListener(
@@ -356,7 +290,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             SiteController controller = new SiteController(
                     context,
                     settings.policy(),
-                    latestSummary,
+                    leaders.getLatestSummary(),
                     gateway.getLeaderContactNanos(),
                     log,
                     platform.wallClock()::millis);
@@ -389,43 +323,17 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
     }
 
-    private void handleLeaderNotice(NodeId sender, LeaderNotice notice) {
-        if (notice.getTerm() < latestNotice.getTerm() && loop.nanoTime() - noticeNanos < NOTICE_RETENTION) {
-            return;
-        }
-        boolean leaderChanged = notice.getTerm() != latestNotice.getTerm();
-        noticeNanos = loop.nanoTime();
-        latestNotice = notice;
-        if (notice.getWorkerStopping()) {
-            workerStoppingNanos = noticeNanos;
-        }
-        leader = sender;
-        if (leaderChanged) {
-            worker.handleLeaderChange(loop.nanoTime());
-            gateway.handleLeaderChange(loop.nanoTime());
-        }
-        if (notice.getPeersCount() > 0 || !log.isVoter()) {
-            latestSummary = notice;
-            connectToPeers(notice.getPeersList());
-        }
+    private void handleLeaderChange() {
+        worker.handleLeaderChange(loop.nanoTime());
+        gateway.handleLeaderChange(loop.nanoTime());
     }
 
-    /** Every voter connects to every voter of its site's peers, so that no failover waits for a handshake. */
-    private void connectToPeers(List<PeerSummary> peers) {
-        List<NodeId> nodes = new ArrayList<>();
-        for (PeerSummary peer : peers) {
-            if (peer.getCandidate()) {
-                peer.getVotersList().forEach(voter -> nodes.add(new NodeId(peer.getSite(), voter)));
-            }
-        }
-        if (!nodes.equals(connectedNodes)) {
-            connectedNodes = nodes;
-            platform.network().keepConnected(nodes);
-        }
+    private Site getOwnSite() {
+        return directory.getSite(settings.id().site());
     }
 
     private void stepWorker() {
-        if (!stopped) {
+        if (!lifecycle.isStopped()) {
             worker.step(loop.nanoTime());
             fallbackLease.step(loop.nanoTime());
             blobs.tick();
@@ -458,7 +366,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void sendCommitteeMessage(int node, CommitteeMessage.Builder message) {
         // The leader that named the member may have had a newer directory.
-        if (node < directory.getSite(settings.id().site()).machines().size()) {
+        if (node < getOwnSite().machines().size()) {
             send(
                     new NodeId(settings.id().site(), node),
                     Frame.newBuilder().setCommittee(message).build());
@@ -466,6 +374,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private void sendToLeader(Frame.Builder frame) {
+        NodeId leader = leaders.getLeader();
         if (leader != null) {
             send(leader, frame.build());
         }
@@ -494,7 +403,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         @Override
         public List<Integer> listVoters() {
             return Stream.concat(
-                            log.getVoters().stream(), Stream.ofNullable(leader).map(NodeId::index))
+                            log.getVoters().stream(),
+                            Stream.ofNullable(leaders.getLeader()).map(NodeId::index))
                     .distinct()
                     .toList();
         }
@@ -506,7 +416,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
         @Override
         public Site getSite() {
-            return directory.getSite(settings.id().site());
+            return getOwnSite();
         }
 
         @Override

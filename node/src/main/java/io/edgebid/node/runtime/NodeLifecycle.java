@@ -1,0 +1,93 @@
+package io.edgebid.node.runtime;
+
+import io.edgebid.api.NodeHealth.Reason;
+import io.edgebid.core.gateway.Gateway;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.worker.Worker;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.replication.ReplicatedLog;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a node is ready, and takes it through the steps of {@link Node#stop}. */
+final class NodeLifecycle {
+    /** How long a shutdown waits for a leader if the worker has no lease, and for open requests once it has released it. */
+    private static final long SHUTDOWN_WAIT_TIMEOUT = Timing.fromMillis(2000);
+
+    /** When a whole site is stopped, its voters hear within this time that other workers still need their quorum. */
+    private static final long VOTER_EXIT_DELAY = Timing.fromMillis(300);
+
+    private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
+
+    private final EventLoop loop;
+    private final ReplicatedLog log;
+    private final Worker worker;
+    private final Gateway gateway;
+    private final LeaderTracker leaders;
+    private long workerStoppingNanos;
+    private long shutdownDeadlineNanos;
+    private boolean joined;
+    private boolean stopping;
+    private boolean leaseReleased;
+    private boolean stopped;
+
+    NodeLifecycle(EventLoop loop, ReplicatedLog log, Worker worker, Gateway gateway, LeaderTracker leaders) {
+        this.loop = loop;
+        this.log = log;
+        this.worker = worker;
+        this.gateway = gateway;
+        this.leaders = leaders;
+    }
+
+    /** Returns null if the node is ready. {@code completeVoter} says whether it is a voter that has the site's blobs. */
+    @Nullable
+    Reason findNotReadyReason(boolean completeVoter) {
+        if (stopping) {
+            return Reason.STOPPING;
+        }
+        if (log.isWithdrawn()) {
+            return Reason.WITHDRAWN;
+        }
+        if (!worker.hasLease(loop.nanoTime())) {
+            return leaders.getLeader() == null ? Reason.NO_LEADER : Reason.NO_WORKER_LEASE;
+        }
+        if (!leaders.isLeaderReady()) {
+            return Reason.MEASURING_PEERS;
+        }
+        // A restarted voter counts as failed until it has rejoined. Later changes of voters do not affect readiness.
+        joined |= completeVoter || log.isRedundant();
+        return joined ? null : Reason.JOINING;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Runs {@code onIdle} once only the log remains to be closed. */
+    void shutDown(long evacuationNanos, Runnable onIdle) {
+        stopping = true;
+        log.transferLeadership(() -> {
+            workerStoppingNanos = loop.nanoTime();
+            shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
+            worker.shutDown(loop.nanoTime(), evacuationNanos, () -> {
+                leaseReleased = true;
+                shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
+            });
+            waitUntilIdle(onIdle);
+        });
+    }
+
+    private void waitUntilIdle(Runnable onIdle) {
+        long nowNanos = loop.nanoTime();
+        // Tasks may take minutes to move and stop. Without a leader, the end of the lease ends them.
+        boolean handingOver = !leaseReleased && nowNanos < worker.getLeaseExpiryNanos();
+        boolean idle =
+                (leaseReleased && !gateway.hasOpenCalls()) || (!handingOver && nowNanos >= shutdownDeadlineNanos);
+        long latestStoppingNanos = Math.max(workerStoppingNanos, leaders.getWorkerStoppingNanos());
+        if (idle && (!log.isVoter() || nowNanos - latestStoppingNanos >= VOTER_EXIT_DELAY)) {
+            stopped = true;
+            onIdle.run();
+        } else {
+            loop.schedule(SHUTDOWN_POLL_INTERVAL, () -> waitUntilIdle(onIdle));
+        }
+    }
+}
