@@ -98,10 +98,6 @@ public final class TaskTable {
         return byHost.containsGroup(host);
     }
 
-    public int countPlacedAt(String host) {
-        return byHost.countRows(host);
-    }
-
     public List<TaskRecord> listPlacedAt(String host) {
         return byHost.listRows(host);
     }
