@@ -34,6 +34,7 @@ final class LocalNode {
 
     private final GuardedLoop loop;
     private final LogStore store;
+    private final SnapshotReceiver snapshotReceiver = new SnapshotReceiver(this);
     private Endpoint endpoint;
     private @Nullable RaftMember member;
     private Fence fence = Fence.getDefaultInstance();
@@ -71,6 +72,7 @@ final class LocalNode {
 
     void loadState() {
         store.loadLog();
+        store.discardSnapshotFile();
         GroupFileRecord record = store.loadGroupRecord();
         fence = record.getFence();
         if (record.getCommitPoint().hasPosition()) {
@@ -91,8 +93,8 @@ final class LocalNode {
         boolean groupCommitted =
                 commitPoint.getPosition().getGroup().equals(store.getPosition().getGroup());
         runOrWithdraw(() -> {
-            SnapshotEntry snapshot =
-                    ReplicaStateMachine.createFirstSnapshot(replica, store.loadLog(), groupCommitted, firstVoters);
+            SnapshotEntry snapshot = ReplicaStateMachine.createFirstSnapshot(
+                    replica, store.loadLog(), groupCommitted, firstVoters, loop.nanoTime());
             RaftMember founder = RaftMember.createFounder(this, fence.getGroup(), snapshot);
             member = founder;
             // In this order, a node that cannot install the snapshot does not make its log the newest.
@@ -264,6 +266,10 @@ final class LocalNode {
 
     LogStore getStore() {
         return store;
+    }
+
+    SnapshotReceiver getSnapshotReceiver() {
+        return snapshotReceiver;
     }
 
     Replica getReplica() {

@@ -46,6 +46,7 @@ final class LogStore {
     private @Nullable WriteAheadLog file;
 
     private @Nullable LogRewrite rewrite;
+    private @Nullable SnapshotFile snapshotFile;
     /** The file has this snapshot, or an earlier one and the entries in between. */
     private long snapshotIndex;
 
@@ -229,18 +230,50 @@ final class LogStore {
         loop.executeInBackground(() -> closeFile(unlinked), _ -> {});
     }
 
-    /** For a snapshot that the file's entries do not lead to. This node acknowledges nothing until it is stored. */
-    private void replaceLog(GroupId group, RaftLog log) {
-        List<LogFileRecord> records = Stream.concat(
-                        LogRewrite.streamSnapshotRecords(group, log.snapshotEntry()),
-                        Stream.of(encodeEntries(log, log.snapshotIndex() + 1)))
-                .toList();
-        closeLog();
+    /** Callable from any thread, between {@link #discardSnapshotFile} and {@link #setSnapshotFile}. */
+    SnapshotFile writeSnapshotFile(List<LogFileRecord> records) {
+        return SnapshotFile.writeFile(disk, records);
+    }
+
+    /** Lets the next replacement of the log use {@code written}, if it has the same snapshot. */
+    void setSnapshotFile(SnapshotFile written) {
+        snapshotFile = written;
+    }
+
+    /** Also deletes the one that a crash has left. */
+    void discardSnapshotFile() {
         try {
-            file = WriteAheadLog.replaceFile(disk, LOG_FILE, records);
+            if (disk.listFiles().contains(SnapshotFile.FILE_NAME)) {
+                disk.deleteFile(SnapshotFile.FILE_NAME);
+            }
         } catch (IOException e) {
             throw describeFailure(disk, "write", e);
         }
+        if (snapshotFile != null) {
+            closeInBackground(snapshotFile.file());
+            snapshotFile = null;
+        }
+    }
+
+    /** For a snapshot that the file's entries do not lead to. This node acknowledges nothing until it is stored. */
+    private void replaceLog(GroupId group, RaftLog log) {
+        List<LogFileRecord> snapshot =
+                LogRewrite.streamSnapshotRecords(group, log.snapshotEntry()).toList();
+        LogFileRecord entries = encodeEntries(log, log.snapshotIndex() + 1);
+        List<LogFileRecord> records =
+                Stream.concat(snapshot.stream(), Stream.of(entries)).toList();
+        if (snapshotFile != null && !snapshotFile.records().equals(snapshot)) {
+            discardSnapshotFile();
+        }
+        closeLog();
+        try {
+            file = snapshotFile == null
+                    ? WriteAheadLog.replaceFile(disk, LOG_FILE, records)
+                    : snapshotFile.replaceFile(disk, LOG_FILE, entries);
+        } catch (IOException e) {
+            throw describeFailure(disk, "write", e);
+        }
+        snapshotFile = null;
         records.forEach(this::trackRecord);
     }
 

@@ -6,7 +6,6 @@ import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.RaftPacket;
 import io.microraft.model.log.LogEntry;
-import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -196,17 +195,17 @@ final class PacketCodec {
         };
     }
 
+    static SnapshotChunk decodeChunk(RaftPacket packet) {
+        return EntryCodec.createChunk(
+                packet.getLogTerm(),
+                packet.getLogIndex(),
+                EntryCodec.decodeMembership(packet.getMembership()),
+                packet.getChunkIndex(),
+                packet.getChunkCount(),
+                packet.getChunk());
+    }
+
     private static RaftMessage decodeSnapshotRequest(Endpoint sender, RaftPacket packet) {
-        RaftGroupMembersView members = EntryCodec.decodeMembership(packet.getMembership());
-        SnapshotChunk chunk = packet.hasChunk()
-                ? EntryCodec.createChunk(
-                        packet.getLogTerm(),
-                        packet.getLogIndex(),
-                        members,
-                        packet.getChunkIndex(),
-                        packet.getChunkCount(),
-                        packet.getChunk())
-                : null;
         return MODELS.createInstallSnapshotRequestBuilder()
                 .setGroupId(packet.getGroup())
                 .setSender(sender)
@@ -215,9 +214,9 @@ final class PacketCodec {
                 .setSnapshotTerm(packet.getLogTerm())
                 .setSnapshotIndex(packet.getLogIndex())
                 .setTotalSnapshotChunkCount(packet.getChunkCount())
-                .setSnapshotChunk(chunk)
+                .setSnapshotChunk(packet.hasChunk() ? decodeChunk(packet) : null)
                 .setSnapshottedMembers(List.of(sender))
-                .setGroupMembersView(members)
+                .setGroupMembersView(EntryCodec.decodeMembership(packet.getMembership()))
                 .setQuerySequenceNumber(packet.getQuerySequence())
                 .setFlowControlSequenceNumber(packet.getFlowSequence())
                 .build();

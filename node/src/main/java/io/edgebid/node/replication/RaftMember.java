@@ -43,6 +43,7 @@ final class RaftMember {
     private final LocalNode local;
     private final GroupId group;
     private final RaftScheduler scheduler;
+    private final ReplicaStateMachine stateMachine;
     private final RaftNodeImpl node;
     private final LogWriter writer;
     private final FastHeartbeats heartbeats;
@@ -59,6 +60,7 @@ final class RaftMember {
         this.group = group;
         this.scheduler = new RaftScheduler(
                 local.getLoop(), local.getRandom(), () -> getWriter().flushLeaderLog());
+        this.stateMachine = new ReplicaStateMachine(local, this);
         this.node = (RaftNodeImpl) builder.setGroupId(group)
                 .setConfig(RaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(
@@ -71,7 +73,7 @@ final class RaftMember {
                 .setClock(scheduler.withZone(ZoneOffset.UTC))
                 .setRandom(scheduler.createElectionRandom())
                 .setTransport(new RaftTransport(local, this))
-                .setStateMachine(new ReplicaStateMachine(local, this))
+                .setStateMachine(stateMachine)
                 .setStore(new StoreAdapter())
                 .setRaftNodeReportListener(this::handleReport)
                 .build();
@@ -130,10 +132,16 @@ final class RaftMember {
         if (failureDetector.contestPreVote(sender, packet)) {
             return;
         }
-        if (packet.getType() != RaftPacket.Type.APPEND_REQUEST
+        if (packet.getType() == RaftPacket.Type.SNAPSHOT_REQUEST) {
+            local.getSnapshotReceiver().receiveRequest(this, packet, () -> deliverPacket(sender, packet));
+        } else if (packet.getType() != RaftPacket.Type.APPEND_REQUEST
                 || appendFilter.acceptRequest(packet.getTerm(), packet.getAppendSequence())) {
-            RaftTransport.deliverPacket(node, sender, packet, local.getLoop().nanoTime());
+            deliverPacket(sender, packet);
         }
+    }
+
+    private void deliverPacket(Endpoint sender, RaftPacket packet) {
+        RaftTransport.deliverPacket(node, sender, packet, local.getLoop().nanoTime());
     }
 
     void appendEntry(ByteString entry, Runnable onCommitted) {
@@ -328,6 +336,10 @@ final class RaftMember {
 
     RaftState getState() {
         return node.state();
+    }
+
+    ReplicaStateMachine getStateMachine() {
+        return stateMachine;
     }
 
     LogWriter getWriter() {

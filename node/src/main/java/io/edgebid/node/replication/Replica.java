@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 
 /**
  * The state machine behind a {@link ReplicatedLog}. After an {@link InapplicableDataException} the node withdraws from
- * replication, and the next call is {@link #onLeadershipLost} or {@link #installSnapshot}. Any other exception stops the
+ * replication, and the next call is {@link #onLeadershipLost} or installs a snapshot. Any other exception stops the
  * node.
  */
 public interface Replica {
@@ -33,8 +33,13 @@ public interface Replica {
     /** Returns at least one part, without serializing the state. */
     List<SnapshotPart> takeSnapshot();
 
-    /** Replaces the whole state. An empty {@code snapshot} is the initial state. */
-    void installSnapshot(ByteString snapshot);
+    /**
+     * Returns the action that replaces the whole state, or that throws if {@code snapshot} is inapplicable. Callable from any
+     * thread, and changes nothing itself. An empty {@code snapshot} is the initial state.
+     *
+     * @param receivedNanos when this node received or read it
+     */
+    Runnable decodeSnapshot(ByteString snapshot, long receivedNanos);
 
     /** This node leads, and has applied every entry up to and including its own new-term entry. Once per term. */
     void onLeadershipGained();

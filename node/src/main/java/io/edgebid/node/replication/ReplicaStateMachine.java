@@ -1,5 +1,7 @@
 package io.edgebid.node.replication;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.node.proto.CommitPoint;
@@ -42,13 +44,13 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
      * @param groupCommitted whether the group of {@code log} is known to have committed an entry
      */
     static SnapshotEntry createFirstSnapshot(
-            Replica replica, LogStore.StoredLog log, boolean groupCommitted, List<Member> voters) {
+            Replica replica, LogStore.StoredLog log, boolean groupCommitted, List<Member> voters, long nowNanos) {
         FirstSnapshot.Builder snapshot = log.snapshotIndex() == FIRST_INDEX
                 ? parseFirstSnapshot(log.snapshot()).toBuilder()
                 : FirstSnapshot.newBuilder().setState(log.snapshot());
         // Otherwise repeated recoveries would accumulate entries without limit.
         if (groupCommitted && snapshot.getRecoveredEntriesCount() > 0) {
-            replica.installSnapshot(snapshot.getState());
+            replica.decodeSnapshot(snapshot.getState(), nowNanos).run();
             applyRecoveredEntries(replica, snapshot.getRecoveredEntriesList());
             snapshot.setState(SnapshotPart.joinParts(replica.takeSnapshot())).clearRecoveredEntries();
         }
@@ -143,22 +145,43 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
-        ByteString bytes = SnapshotPart.joinParts(
-                chunks.stream().map(SnapshotPart.class::cast).toList());
-        member.runIfOpen(() -> restoreState(index, bytes));
+        List<ByteString> bytes = chunks.stream()
+                .map(chunk -> ((SnapshotPart) chunk).encodeBytes())
+                .toList();
+        member.runIfOpen(() -> requireNonNullElseGet(
+                        local.getSnapshotReceiver().findInstallation(index, bytes),
+                        () -> decodeSnapshot(index, bytes, local.getLoop().nanoTime()))
+                .run());
     }
 
-    private void restoreState(long index, ByteString bytes) {
+    /** Has the contract of {@link Replica#decodeSnapshot}. */
+    Runnable decodeSnapshot(long index, List<ByteString> chunks, long receivedNanos) {
+        ByteString bytes = ByteString.copyFrom(chunks);
         if (index == FIRST_INDEX) {
-            // The first snapshot may not have reached a quorum yet.
-            FirstSnapshot snapshot = parseFirstSnapshot(bytes);
-            replica.installSnapshot(snapshot.getState());
-            recoveredEntries = snapshot.getRecoveredEntriesList();
-        } else {
-            replica.installSnapshot(bytes);
+            return decodeFirstSnapshot(bytes, receivedNanos);
+        }
+        Runnable installation = replica.decodeSnapshot(bytes, receivedNanos);
+        return () -> {
+            installation.run();
             recoveredEntries = List.of();
             SnapshotEntry snapshot = member.getState().log().snapshotEntry();
             recordCommitPoint(snapshot, snapshot.getGroupMembersView());
+        };
+    }
+
+    /** It is no commit point, since it may not have reached a quorum yet. */
+    private Runnable decodeFirstSnapshot(ByteString bytes, long receivedNanos) {
+        try {
+            FirstSnapshot snapshot = parseFirstSnapshot(bytes);
+            Runnable installation = replica.decodeSnapshot(snapshot.getState(), receivedNanos);
+            return () -> {
+                installation.run();
+                recoveredEntries = snapshot.getRecoveredEntriesList();
+            };
+        } catch (InapplicableDataException e) {
+            return () -> {
+                throw e;
+            };
         }
     }
 

@@ -55,7 +55,7 @@ final class LedgerReplica implements Replica {
         this.observer = observer;
         this.onGained = onGained;
         this.onLost = onLost;
-        this.ledger = restoreLedger(Ledger.EMPTY);
+        this.ledger = restoreLedger(Ledger.EMPTY, loop.nanoTime());
     }
 
     Ledger getLedger() {
@@ -156,15 +156,22 @@ final class LedgerReplica implements Replica {
     }
 
     @Override
-    public void installSnapshot(ByteString snapshot) {
-        applyDeferredEntries();
+    public Runnable decodeSnapshot(ByteString snapshot, long receivedNanos) {
         try {
-            ledger = restoreLedger(snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot));
-            failure = null;
+            Ledger restored = restoreLedger(
+                    snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot), receivedNanos);
+            return () -> {
+                applyDeferredEntries();
+                ledger = restored;
+                failure = null;
+            };
         } catch (RuntimeException e) {
-            failure = describeFailure("a snapshot", e);
+            return () -> {
+                applyDeferredEntries();
+                failure = describeFailure("a snapshot", e);
+                throw failure;
+            };
         }
-        throwIfFailed();
     }
 
     /** Only for data from another leader or from the disk. A failure on this leader's own entry is a defect. */
@@ -189,9 +196,8 @@ final class LedgerReplica implements Replica {
         onLost.run();
     }
 
-    private Ledger restoreLedger(LedgerSnapshot snapshot) {
-        return Ledger.restore(
-                site, snapshot, loop.nanoTime(), change -> observer.onCapacityChanged(change, loop.nanoTime()));
+    private Ledger restoreLedger(LedgerSnapshot snapshot, long nowNanos) {
+        return Ledger.restore(site, snapshot, nowNanos, change -> observer.onCapacityChanged(change, loop.nanoTime()));
     }
 
     private static <T extends Message> T parse(Parser<T> parser, ByteString bytes) {

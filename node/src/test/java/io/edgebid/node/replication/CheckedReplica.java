@@ -20,6 +20,7 @@ final class CheckedReplica implements Replica {
     /** The format of the log from its next entry on, if this replica leads. */
     int writtenFormatVersion = 1;
 
+    long decodingNanos;
     int snapshotCount;
     int rejectionCount;
 
@@ -147,7 +148,12 @@ final class CheckedReplica implements Replica {
     }
 
     @Override
-    public void installSnapshot(ByteString snapshot) {
+    public Runnable decodeSnapshot(ByteString snapshot, long receivedNanos) {
+        node.pause(decodingNanos);
+        return () -> installSnapshot(snapshot);
+    }
+
+    private void installSnapshot(ByteString snapshot) {
         requireThat(!leading, "snapshot before onLeadershipLost");
         snapshotInstalled = true;
         rejected = false;

@@ -29,9 +29,29 @@ class SiteLogFaultTest {
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void keepsCommittedEntriesAndRecoversAfterHealing(long seed) {
+        createSite(seed);
+        runFaultRounds();
+    }
+
+    static LongStream generateEveryFourthSeed() {
+        return generateSeeds().filter(seed -> seed % 4 == 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateEveryFourthSeed")
+    void keepsCommittedEntriesWhenSnapshotsAreInstalledInTheBackground(long seed) {
+        createSite(seed);
+        site.snapshotPaddingBytes = (int) site.snapshotInterval.minBytes();
+        runFaultRounds();
+    }
+
+    private void createSite(long seed) {
         random = new SplittableRandom(seed);
         site = new SimulatedSite(
                 random.nextLong(), NODE_COUNTS[random.nextInt(NODE_COUNTS.length)], drawSnapshotInterval());
+    }
+
+    private void runFaultRounds() {
         backups = site.nodes.stream().map(_ -> new MemoryDisk()).toArray(MemoryDisk[]::new);
         site.generateLoad((20L << random.nextInt(6)) * MILLISECOND);
         for (int round = 0; round < 3; round++) {

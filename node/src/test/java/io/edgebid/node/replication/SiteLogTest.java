@@ -247,6 +247,61 @@ class SiteLogTest {
         assertThat(site.awaitLeader().replica.entryCount).isEqualTo(expectedCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void installsLargeSnapshotWithoutBlockingTheEventLoop(boolean diskKept) throws IOException {
+        SimulatedNode leader = commitLargeSnapshot();
+        SimulatedNode follower = site.listFollowers().getFirst();
+        SimulatedNode restarted =
+                site.restartNode(follower.index, diskKept ? follower.disk.copyFiles() : new MemoryDisk());
+        // The snapshot needs ten syncs.
+        restarted.syncNanos = 20 * SimulatedSite.MILLISECOND;
+        restarted.replica.decodingNanos = 4000 * SimulatedSite.MILLISECOND;
+
+        site.runUntil(10_000, () -> {
+            assertThat(restarted.getBusyNanos()).isLessThanOrEqualTo(5 * restarted.syncNanos);
+            return restarted.log.isVoter();
+        });
+
+        int expectedCount = leader.replica.entryCount;
+        assertThat(restarted.replica.entryCount).isEqualTo(expectedCount);
+        assertThat(restarted.disk.listFiles()).containsExactly("group", "log");
+        assertThat(new LogStore(restarted.disk.copyFiles(), restarted)
+                        .loadLog()
+                        .snapshot()
+                        .size())
+                .isGreaterThan(site.snapshotPaddingBytes);
+        List.copyOf(site.nodes).forEach(node -> site.restartNode(node.index));
+        assertThat(site.awaitLeader().replica.entryCount).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void discardsReceivedSnapshotThatIsSupersededWhileItIsDecoded() throws IOException {
+        SimulatedNode leader = commitLargeSnapshot();
+        int expectedCount = leader.replica.entryCount;
+        SimulatedNode restarted = site.restartNode(site.listFollowers().getFirst().index, new MemoryDisk());
+        restarted.replica.decodingNanos = 4000 * SimulatedSite.MILLISECOND;
+        site.runFor(2000);
+        assertThat(restarted.disk.listFiles()).contains(SnapshotFile.FILE_NAME);
+
+        site.restartNode(leader.index);
+        site.runUntil(20_000, restarted.log::isVoter);
+        // The commit index follows with the next heartbeat.
+        site.runFor(200);
+
+        assertThat(restarted.replica.entryCount).isEqualTo(expectedCount);
+        assertThat(restarted.disk.listFiles()).containsExactly("group", "log");
+    }
+
+    private SimulatedNode commitLargeSnapshot() {
+        site.snapshotPaddingBytes = 40 << 20;
+        SimulatedNode leader = awaitIdleLeader();
+        site.commitEntries(30, SiteLog.MAX_ENTRY_BYTES - 16);
+        site.runFor(2000);
+        site.commitEntries(1, 0);
+        return leader;
+    }
+
     @Test
     void rejectsOversizedEntryAndIgnoresMalformedMessage() {
         SimulatedNode leader = awaitIdleLeader();

@@ -82,7 +82,7 @@ class LedgerReplicaTest {
     @ParameterizedTest
     @MethodSource("listInapplicableSnapshots")
     void rejectsASnapshot(ByteString snapshot) {
-        assertRejected(() -> replica.installSnapshot(snapshot));
+        assertRejected(replica.decodeSnapshot(snapshot, 0)::run);
 
         assertUnusableUntilNextSnapshot();
     }
@@ -92,7 +92,7 @@ class LedgerReplicaTest {
         assertRejected(() -> replica.applyNewTerm(0));
         assertRejected(replica::takeSnapshot);
 
-        replica.installSnapshot(ByteString.EMPTY);
+        replica.decodeSnapshot(ByteString.EMPTY, 0).run();
         replica.applyNewTerm(0);
         assertThat(replica.getLedger().getTerm()).isOne();
     }
