@@ -33,9 +33,6 @@ final class BidderSelector {
     /** Outweighs steering and risk, so a cold site is drawn only after the warm ones within the radius. */
     private static final double COLD_WEIGHT = 1e-12;
 
-    /** Warm room for fewer tasks than this is often gone, taken or evicted, by the time an announcement arrives. */
-    private static final int AMPLE_WARM_ROOM = 8;
-
     /** One batch takes at most this much of a site's room in a row, since other origins are drawing on it too. */
     private static final double SHARED_ROOM_FRACTION = 0.25;
 
@@ -208,18 +205,9 @@ final class BidderSelector {
     private static void discountColdSites(Negotiation negotiation, List<Peer> likely, double[] weights) {
         if (likely.subList(0, weights.length).stream().anyMatch(negotiation::isWarm)) {
             for (int index = 0; index < weights.length; index++) {
-                weights[index] *= computeWarmWeight(negotiation, likely.get(index));
+                weights[index] *= negotiation.isCold(likely.get(index)) ? COLD_WEIGHT : 1;
             }
         }
-    }
-
-    private static double computeWarmWeight(Negotiation negotiation, Peer peer) {
-        int warmRoom = peer.getLoad().countWarmRoom(negotiation.modelHash);
-        if (warmRoom == 0) {
-            return negotiation.isCold(peer) ? COLD_WEIGHT : 1;
-        }
-        double share = Math.min(1, (double) warmRoom / AMPLE_WARM_ROOM);
-        return share * share;
     }
 
     private Likelihood classify(Negotiation negotiation, Peer peer, int siteCount) {

@@ -31,9 +31,6 @@ public final class RttEstimator {
     /** A link counts as slower only once all but this much of its probes are, so a burst moves no task. */
     private static final double LOWER_QUARTILE_FRACTION = 0.25;
 
-    /** Even a link without jitter is borderline this close to a limit. */
-    private static final long MIN_BORDERLINE_MARGIN = Timing.fromMillis(0.2);
-
     private record Sample(long startNanos, long rttNanos) {}
 
     private final Deque<Long> window = new ArrayDeque<>();
@@ -103,7 +100,7 @@ public final class RttEstimator {
 
     /** Returns whether the link is within {@code limitNanos}, but by so little that jitter can fail {@link #isVerifiedWithin}. */
     public boolean isBorderline(long limitNanos) {
-        return upperBound <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median) + MIN_BORDERLINE_MARGIN;
+        return upperBound <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median);
     }
 
     /** Returns whether more samples are unlikely to lower the upper bound by much. */
