@@ -130,9 +130,22 @@ A model that had not written the code followed one offload from `docs/architectu
 **Renamed:** `Testimony` to `WitnessState`, `findObstacle` to `findRefusalReason`, `relief` to `freedResources`, and `core`'s
 `HealthMonitor` to `TaskHealthTracker`, since the executor has one too. [Constants](constants.md) have their own entry.
 
-**Found and not changed,** since the files were being edited for other work:
+## A third review
 
-- `RoomMaker`, `Departure` and the dashboard's `assessSite` keep their names, and four types are called `Peer`.
-- `Node` (513 lines) routes frames, and also holds the shutdown sequence and the leader's last notice. Each could be a class.
-- `RequestHandler.cancel` polls every 5 ms, although `Origin` knows when the placement ends.
-- `Http2Session`, `WarmUpServer` and `Http2WarmUp` share ten identical lines. `SitePolicy` and the scenario's `City` each repeat the list of policy fields.
+| Finding | Change |
+|---|---|
+| `Node` routed frames, decided readiness, shut down and kept the leader's notices | `NodeLifecycle` and `LeaderTracker`. The conditions of readiness, which were written twice, are one list |
+| `RoomMaker`, and four types called `Peer` | `CapacityReclaimer`, `PeerLink` and `ReceivedStatus`. The two remaining `Peer`s both mean another site |
+| `EvictionChoice` compared round trips with limits itself, twice | Both use `Peer.isWithinLimit` |
+| `FailedPreparation` repeated `FailedStart`, and nothing called `TaskTable.countPlacedAt` | Removed |
+| Installing a snapshot blocked the event loop | [It runs beside the loop](stalls.md#installing-a-snapshot) |
+| Two selection rules gained nothing | [Deleted](constants.md#each-rule-switched-off) |
+
+**Left as it is.** The alternatives to the three polls were judged by reading, and not built.
+
+- **`RequestHandler.cancel` polls every 5 ms,** in one line. An event needs a table of listeners in `TaskWriter`, their removal at the deadline, and still a timer.
+- **`RequestTimer` reviews only requests that are already late.** Its conditions include a peer's silence, recent loss and saturation, which change with time and have no event.
+- **`PreparationDriver` compares four deadlines at each tick.** Timers would need cancelling at each change of winner, and rebuilding after a failover.
+- **The ten lines that four HTTP/2 classes share** are the signature of Netty's `onHeadersRead`. The other identical runs in main code that were read are lists of fields, builder calls and delegation.
+- **`Departure`.** Renaming a protobuf message left its old generated class behind, and an existing checkout then failed to build until it was cleaned.
+- **`bid_revision` wins in no measurement,** but it is a documented part of the negotiation, and removing the key would reject existing configurations.

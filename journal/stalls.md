@@ -18,7 +18,25 @@ We had expected three causes: snapshots, forced collections and oversized frames
 
 The old file is appended to until the new one has the snapshot and the same appends, so a crash at any step leaves a complete log. Only the last
 megabyte, the rename and two syncs are on the loop. `SiteLogFaultTest` delays the background steps by up to 2 s, and crashes nodes between them.
-With the write on the loop, `SiteLogTest` loses its leader during a snapshot of 40 MiB. The rule that postponed snapshots on a busy processor is gone. Installing a snapshot still blocks: 0.6 s at a node that votes only afterwards.
+With the write on the loop, `SiteLogTest` loses its leader during a snapshot of 40 MiB. The rule that postponed snapshots on a busy processor is gone.
+
+## Installing a snapshot
+
+It blocked the receiver for 0.6 s, and so its worker and API. MicroRaft installs and acknowledges a snapshot in the task that receives the last chunk.
+
+| Option | Verdict |
+|---|---|
+| Return from the installation at once, and queue later entries until the ledger is decoded | Not built: every reader of the ledger, an election and the next snapshot would need a waiting state |
+| Decode each chunk on arrival | Not built: a first snapshot's chunks end in the middle of a row |
+| **Withhold the last chunk, decode and write beside the loop, then deliver it** | To Raft it is a slow network. The results are used only if they are for the very chunks that it installs |
+
+In `SiteLogTest`, with 40 MiB, syncs of 20 ms and an injected decoding time of 4 s, the longest stall fell from 4.2 s to at most 0.1 s. It was not timed on real processes.
+
+**The first version could starve a node.** If the leader takes snapshots faster than one is prepared, each is superseded before its delivery.
+With background work up to 4 s late, 84 of 1,000 seeds of `SiteLogFaultTest` lacked a voter 10 s after the faults. The snapshot after a superseded one is now installed on the loop, and all 1,000 pass.
+
+Still on the loop: that case, a snapshot of under 4 MiB, the rename with two syncs, and the first snapshot at the node that founds a group.
+So are the entries that a restarted voter receives before its log is as new as its old file.
 
 ## Full collections
 

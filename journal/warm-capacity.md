@@ -29,7 +29,7 @@ Cells are p99 wait in ms / warm share in % / forced cutovers. From about five fo
 - **The cache gains nearly everything.**
 - **The later round decides `herding`:** without it the chats' p99 gap is 75 s instead of 35 ms. With 50 models it costs 16 ms of p99 wait.
 - **Warm room in the score saves rounds:** 5 requests of `stadium` need a second one instead of 51.
-- **The price's gain is within the noise,** as is that of the discount. The price only ranks two accepted bids, and a burst rarely has two.
+- **The price's gain is within the noise,** as is that of the discount, which was [later deleted](constants.md#each-rule-switched-off). The price only ranks two accepted bids, and a burst rarely has two.
 - **Revision gains nothing here.** A load rarely finishes within one negotiation.
 
 ## Result
