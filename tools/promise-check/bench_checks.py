@@ -10,7 +10,7 @@ import node_checks
 from city import RESOURCES, City
 from policy_checks import check_admissions
 from records import (ANSWER_DEADLINE_US, SECOND_US, STEP_PERIOD_US, build_executions, compute_percentiles,
-                     read_directory, read_json_lines)
+                     group_by, read_directory, read_json_lines)
 
 PROCESS_FAULTS = ("kill", "pause", "resume", "restart", "isolate")
 LINK_FAULTS = ("partition", "heal", "set_link")
@@ -19,6 +19,10 @@ BACKGROUND_CAUSES = ("watermark", "return", "drain")
 # A larger error would hide an overlap as long as a handover.
 MAX_CLOCK_ERROR_US = 20_000
 MAX_BATCH_US = 1_000
+# A restarted voter counts as down until its site commits again, for at most this time.
+MAX_STARTUP_US = 5 * SECOND_US
+# A leader learns within this time that a worker has loaded a model.
+MODEL_REPORT_US = SECOND_US // 2
 REQUEST_KEYS = {"scheduled_us", "answered_us", "outcome", "host", "started", "reason"}
 FAULT_KEYS = {"scheduled_us", "applied_us", "machines", "was_voter"}
 REPORT_NUMBERS = ("request_count", "placed_count", "refused_count", "unknown_count", "messages_per_request",
@@ -39,6 +43,7 @@ class BenchRecord:
         self.ledgers = read_directory(directory / "ledger")
         self.replica_directory = directory / "replicas"
         self.report = json.loads((directory / "report.json").read_text())
+        self.has_simulated_tasks = json.loads((directory / "run.json").read_text()).get("simulated_tasks")
         self.has_several_hosts = (directory / "driver-history.jsonl").exists()
 
     def run_checks(self, findings):
@@ -54,11 +59,13 @@ class BenchChecker:
         self.requests = [line for line in history if line["op"] in ("submit", "offload")]
         self.timed_requests = [line for line in self.requests if line["op"] == "offload" or "at_ms" in line]
         self.end_us = max(line["scheduled_us"] for line in history) + 10 * SECOND_US
-        self.faults = [line | {"end_us": min(
-            (other["applied_us"] for other in history
-             if other["op"] == UNDONE_BY[line["op"]] and other["applied_us"] >= line["applied_us"]
-             and (other["op"] == "heal" or other["site"] == line["site"] and {*other["machines"]} & {*line["machines"]})),
-            default=math.inf)} for line in history if line["op"] in UNDONE_BY]
+        self.repairs = [line for line in history if line["op"] in UNDONE_BY.values()]
+        self.faults = [line | {"end_us": max(self._find_repair_us(line, machine) for machine in line["machines"] or [None])}
+                       for line in history if line["op"] in UNDONE_BY]
+        self.quorum_outages = {site: list(self._list_quorum_outages(site)) for site in record.city.machines}
+        self.model_lines = group_by(
+            sorted((line for line in itertools.chain(*record.execution_files.values()) if line["event"].startswith("model_")),
+                   key=lambda line: line["time_us"]), lambda line: (line["site"], line["machine"], line["model"]))
 
     def check_all(self):
         record, findings = self.record, self.findings
@@ -77,7 +84,7 @@ class BenchChecker:
             check_admissions(self, site)
         self._check_preload()
         for line in self.requests:
-            self._check_outcome(line)
+            self._check_outcome(line, commits)
         for line in self.timed_requests:
             deadline_us = line["scheduled_us"] + ANSWER_DEADLINE_US
             self.require(line["outcome"] in ("placed", "refused") and line["answered_us"] <= deadline_us, "P4.deadline",
@@ -103,9 +110,36 @@ class BenchChecker:
         return max((times_us[line["log_index"]] - times_us.get(old_index, 0) for times_us in replicas
                     if line["log_index"] in times_us), default=math.inf) <= MAX_BATCH_US
 
+    def _find_repair_us(self, fault, machine):
+        return min((line["applied_us"] for line in self.repairs
+                    if line["op"] == UNDONE_BY[fault["op"]] and line["applied_us"] >= fault["applied_us"]
+                    and (line["op"] == "heal" or line["site"] == fault["site"] and machine in line["machines"])), default=math.inf)
+
+    def _list_quorum_outages(self, site):
+        """Yields the intervals in which two voters were missing. A killed voter rejoins only through a quorum, or with all others."""
+        changes = []
+        for fault in self.faults:
+            if fault.get("site") != site or not fault["was_voter"]:
+                continue
+            # A process is named by its lowest machine, and the first three are the initial voters.
+            for voter in sorted(fault["machines"])[:3 if fault["machine"] == "all" else 1]:
+                end_us = self._find_repair_us(fault, voter)
+                if fault["op"] == "kill":
+                    end_us = min([end_us + MAX_STARTUP_US,
+                                  *(line["time_us"] for line in self.record.ledgers.get(site, ()) if line["time_us"] > end_us)])
+                changes += [(fault["scheduled_us"], voter, 1, fault["op"] == "kill"), (end_us, voter, -1, False)]
+        fault_counts, killed_voters = collections.Counter(), set()
+        for (start_us, voter, increment, is_kill), (end_us, *_) in itertools.pairwise(sorted(changes)):
+            fault_counts[voter] += increment
+            killed_voters |= {voter} if is_kill else set()
+            down_voters = {*+fault_counts}
+            if down_voters and len(down_voters | killed_voters) > 1:
+                yield start_us, end_us
+            else:
+                killed_voters &= down_voters
+
     def _lacked_quorum(self, site, start_us, end_us):
-        faults = [fault for fault in self._find_faults(start_us, end_us) if fault.get("site") == site and fault["was_voter"]]
-        return len(faults) > 1 or any(fault["machine"] == "all" for fault in faults)
+        return any(outage_start_us <= end_us and start_us <= outage_end_us for outage_start_us, outage_end_us in self.quorum_outages[site])
 
     def _check_history_format(self):
         remaining = iter(self.record.history)
@@ -131,7 +165,7 @@ class BenchChecker:
                 runs = self.executions[line["task"]][:1]
                 self.require([(run.site, run.machine) for run in runs] == [(site, machine)], "bench.preload", line, runs)
 
-    def _check_outcome(self, line):
+    def _check_outcome(self, line, commits):
         task, runs = self.tasks[line["task"]], self.executions[line["task"]]
         if line["outcome"] == "refused" and line["op"] == "submit":
             self.require(not runs, "P4.refused_submission_ran", line, runs)
@@ -143,15 +177,31 @@ class BenchChecker:
             if change["op"] == "set_link" and {change["from"], change["to"]} == pair and change["scheduled_us"] < interval[1]:
                 rtt_ms = change["rtt_ms"] + change.get("jitter_ms", 0) / 2 if change["applied_us"] < interval[0] else 0
         self.require(rtt_ms <= task["latency_limit_ms"], "P4.latency", line, rtt_ms)
+        earliest_us, latest_us = interval[0] - self.clock_error_us, interval[1] + self.clock_error_us
         if line["started"]:
-            earliest_us, latest_us = interval[0] - self.clock_error_us, interval[1] + self.clock_error_us
             self.require(any(run.site == line["host"] and earliest_us <= run.start_us <= latest_us for run in runs),
                          "P3.placed_without_start", line, runs)
         else:
-            # A move is prepared only if its source was ready.
-            is_prepared = line.get("delay") == "preparing" and any(
-                run.ready_us <= interval[1] + self.clock_error_us and interval[0] <= run.end_us + STEP_PERIOD_US for run in runs)
-            self.require(is_prepared or self._describe_faults(*interval, pair), "P3.not_started_without_fault", line)
+            is_preparing = line.get("delay") == "preparing"
+            self.require(not is_preparing or any(
+                commit["site"] == line["host"] and commit["machine"] is not None and earliest_us <= commit["time_us"] <= latest_us
+                for commit in commits[line["task"]]), "P3.placed_without_reservation", line)
+            sources = [run for run in runs if line["op"] == "offload" and run.site != line["host"] and run.start_us <= latest_us][-1:]
+            keeps_running = any(run.ready_us <= latest_us and earliest_us <= run.end_us + STEP_PERIOD_US for run in sources)
+            self.require(is_preparing and keeps_running and not self._can_serve_at_once(line) or self._describe_faults(*interval, pair),
+                         "P3.not_started_without_fault", line)
+
+    def _can_serve_at_once(self, line):
+        """Returns whether the task is a simulated camera, which has no state, and its winner had loaded its model.
+
+        The record shows neither a model's device nor the unload by a crash.
+        """
+        task, host, machine = self.tasks[line["task"]], line["host"], line["host_machine"]
+        events = [event for event in self.model_lines[host, machine, task["model"]] if event["time_us"] <= line["answered_us"]]
+        return (self.record.has_simulated_tasks and task["kind"] == "camera" and not self.record.city.machines[host][machine].get("devices")
+                and events and events[-1]["event"] == "model_loaded" and events[-1]["time_us"] <= line["scheduled_us"] - MODEL_REPORT_US
+                and not any(fault["op"] == "kill" and machine in fault["machines"]
+                            for fault in self._describe_faults(events[-1]["time_us"], line["answered_us"], [host])))
 
     def _check_final_state(self, usage):
         cancelled = {line["task"] for line in self.record.history if line["op"] == "cancel"}

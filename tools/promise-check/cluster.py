@@ -17,6 +17,8 @@ from records import group_by
 EDGEBID = str(pathlib.Path(__file__).resolve().parents[2] / "bin" / "edgebid")
 DEFAULT_STOP_TIMEOUT_MS = 10_000
 EXIT_TIMEOUT_S = 10 + DEFAULT_STOP_TIMEOUT_MS / 1000
+# The default of a node's shutdown_timeout_s, which includes the evacuation of its tasks.
+SHUTDOWN_TIMEOUT_S = 150
 
 
 def wait_until(condition, timeout_s):
@@ -95,9 +97,9 @@ class Node:
         """Makes the next restart run this build, on the same configuration."""
         self.entry["command"] = [EDGEBID, "node", "--config", str(self.get_config_path())]
 
-    def restart_process(self, disk):
-        if not wait_until(lambda: not self.is_alive(), EXIT_TIMEOUT_S):
-            raise TimeoutError(f"process {self.pid} is still alive {EXIT_TIMEOUT_S} s after its signal")
+    def restart_process(self, disk, exit_timeout_s=EXIT_TIMEOUT_S):
+        if not wait_until(lambda: not self.is_alive(), exit_timeout_s):
+            raise TimeoutError(f"process {self.pid} is still alive {exit_timeout_s} s after its signal")
         if disk != "intact":
             shutil.rmtree(self.data_directory)
         if disk == "stale":

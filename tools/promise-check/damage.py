@@ -57,6 +57,17 @@ def delete_history_line(record):
     record.history.remove(find_line([record.history], op="offload"))
 
 
+def mark_offloads_as_preparing(record):
+    for line in record.history:
+        if line["op"] == "offload" and line["started"]:
+            line.update(started=False, delay="preparing")
+
+
+def answer_preparing_before_commit(record):
+    line = find_line([record.history], op="offload", outcome="placed")
+    line.update(started=False, delay="preparing", answered_us=line["scheduled_us"] - record.report["clock_error_us"])
+
+
 def understate_wait(record):
     record.report["wait_ms"]["p99"] -= 1
 
@@ -109,7 +120,9 @@ NODE_DAMAGES = {duplicate_execution_file: "P2.overlap", reset_fencing_tokens: "P
                 delay_commit: "P1.execution_without_commitment", backdate_hold: "P5.hold_age",
                 slow_links: "P4.latency", delete_execution_file: "P3.placed_without_start"}
 BENCH_DAMAGES = {delay_history_answer: "P4.deadline", delete_history_line: "format.history_event",
-                 understate_wait: "report.figure", delete_execution_file: "P3.task_lost"}
+                 understate_wait: "report.figure", delete_execution_file: "P3.task_lost",
+                 mark_offloads_as_preparing: "P3.not_started_without_fault",
+                 answer_preparing_before_commit: "P3.placed_without_reservation"}
 SESSION_DAMAGES = {delay_call: "P4.deadline", lose_answer: "P4.definite_answer",
                    change_repeated_answers: "api.idempotency", clear_task_view: "P3.task_lost",
                    leak_capacity: "P5.capacity_leak", regress_reads: "api.stale_read",

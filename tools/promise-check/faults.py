@@ -6,7 +6,7 @@ import signal
 import threading
 import time
 
-from cluster import wait_until
+from cluster import EXIT_TIMEOUT_S, SHUTDOWN_TIMEOUT_S, wait_until
 from records import read_clock_us
 
 # (action, target, disk of the first node hit). Other nodes keep their disks: one lost disk per site is tolerated.
@@ -68,7 +68,7 @@ class FaultInjector:
         nodes = sorted(self.cluster.nodes, key=lambda node: sites.index(node.site) + self.random.uniform(0, 2))
         for node in nodes:
             time.sleep(0.7 * idle_s / len(nodes))
-            if not wait_until(lambda: self._reserve_site(node.site), 2 * RECOVERY_TIMEOUT_S + LATE_RECOVERY_TIMEOUT_S):
+            if not wait_until(lambda: self._reserve_site(node.site), SHUTDOWN_TIMEOUT_S + 2 * RECOVERY_TIMEOUT_S + LATE_RECOVERY_TIMEOUT_S):
                 return  # The site did not recover from another fault, which node.recovery reports.
             node.install_current_build()
             if not self._run_fault(node.site, "terminate", "any", "intact", upgraded_node=node):
@@ -143,16 +143,18 @@ class FaultInjector:
                 {"from": site, "to": other, "rtt_ms": fault["rtt_ms"], "jitter_ms": 0} for other in fault["others"]))
         if action == "reload":
             return contextlib.nullcontext(self.cluster.change_files(site))
-        return apply_process_fault(action, fault["disk"], nodes)
+        return apply_process_fault(action, fault["target"], fault["disk"], nodes)
 
 
 @contextlib.contextmanager
-def apply_process_fault(action, disk, nodes):
+def apply_process_fault(action, target, disk, nodes):
     for node in nodes:
         node.send_signal(SIGNALS[action])
     yield
+    # After SIGTERM a node evacuates its tasks, unless its whole site is stopping.
+    exit_timeout_s = SHUTDOWN_TIMEOUT_S if action == "terminate" and target != "all" else EXIT_TIMEOUT_S
     for node in nodes:
         if action == "pause":
             node.send_signal(signal.SIGCONT)
         else:
-            node.restart_process(disk if node is nodes[0] else "intact")
+            node.restart_process(disk if node is nodes[0] else "intact", exit_timeout_s)

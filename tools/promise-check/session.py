@@ -116,7 +116,7 @@ def run_session(options):
             exited_nodes = [[node.site, node.index] for node in cluster.nodes if not node.is_alive()]
             (directory / "session.json").write_text(
                 json.dumps({"end_us": end_us, "exited_nodes": exited_nodes, "executor": options.executor,
-                            "broken_slots": driver.broken_slots, "stop_timeout_ms": stop_timeout_ms}))
+                            "is_upgrade": bool(options.upgrade_from), "broken_slots": driver.broken_slots, "stop_timeout_ms": stop_timeout_ms}))
             write_json_lines(directory / "stalls.jsonl", stalls.result())
         finally:
             write_json_lines(directory / "calls.jsonl", sorted(driver.calls, key=lambda call: call["sent_us"]))

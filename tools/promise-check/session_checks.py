@@ -273,6 +273,11 @@ class SessionChecker:
         self.require(not self.record.summary["exited_nodes"], "node.exited", self.record.summary["exited_nodes"])
         for fault in self.record.faults:
             self.require(fault["recovered"], "node.recovery", fault)
+        if self.record.summary.get("is_upgrade"):
+            self.require(any(fault["upgrade"] for fault in self.record.faults)
+                         and all(self.record.is_upgraded(site, math.inf) for site in self.record.city.sites), "node.upgrade_incomplete")
+        self.findings.figures["shutdown_ms"] = compute_percentiles(
+            (fault["undone_us"] - fault["start_us"]) / 1000 for fault in self.record.faults if fault["action"] == "terminate")
         for path, text in self.record.logs.items():
             errors = [line for line in text.splitlines() if '"stack_trace"' in line or '"level":"ERROR"' in line]
             self.require(not errors, "node.logged_error", path, *errors[:1])
@@ -470,7 +475,7 @@ class SessionChecker:
             if view["state"] == "completed":
                 # A killed node's last step can be 100 ms before its end, so its process's last report counts too.
                 report_ends_us = {report["fencing_token"]: report["end_us"] for report in self.record.reports if report["task"] == task_id}
-                run_time_s = sum((run.stop_us or max(run.end_us, report_ends_us.get(run.fencing_token, 0))) - run.start_us
+                run_time_s = sum(max(0, (run.stop_us or max(run.end_us, report_ends_us.get(run.fencing_token, 0))) - run.ready_us)
                                  for run in runs) / SECOND_US
                 reported_completion = self.get_behavior(task_id) == "complete" and any(
                     report["task"] == task_id and report["last_count"] >= FINAL_COUNT for report in self.record.reports)

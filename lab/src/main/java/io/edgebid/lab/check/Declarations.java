@@ -65,7 +65,7 @@ final class Declarations {
                         && new Interval(reservation.getStartUs(), reservation.getEndUs()).contains(timeUs))
                 .map(Reservation::line)
                 .toList();
-        if (lines.stream().mapToLong(LedgerLine::acceleratorSlots).sum() > machine.acceleratorSlots()) {
+        if (sumSlots(lines.stream()) > machine.acceleratorSlots()) {
             return true;
         }
         for (Device device : machine.listDevices()) {
@@ -73,27 +73,37 @@ final class Declarations {
                     .filter(line -> line.listDevices().equals(List.of(device.id())))
                     .toList();
             if (users.stream().anyMatch(line -> line.task().equals(execution.task()))
-                    && users.stream().mapToLong(LedgerLine::acceleratorSlots).sum() > device.slots()) {
+                    && sumSlots(users.stream()) > device.slots()) {
                 return true;
             }
         }
         // A task that started under another list of devices may be on any of them.
         List<String> deviceIds = machine.listDevices().stream().map(Device::id).toList();
-        long requiredSlotCount = lines.stream()
-                .filter(line -> line.task().equals(execution.task())
-                        || line.listDevices().isEmpty()
-                        || !deviceIds.containsAll(line.listDevices()))
-                .mapToLong(LedgerLine::acceleratorSlots)
+        List<LedgerLine> others = lines.stream()
+                .filter(line -> !line.task().equals(execution.task()))
+                .toList();
+        long requiredSlotCount = sumSlots(lines.stream()) - sumSlots(others.stream());
+        long unlistedSlotCount = sumSlots(others.stream()
+                .filter(line -> line.listDevices().isEmpty() || !deviceIds.containsAll(line.listDevices())));
+        // A task may also span devices that no other task uses.
+        long unusedSlotCount = machine.listDevices().stream()
+                .filter(device -> unlistedSlotCount == 0
+                        && others.stream().noneMatch(line -> line.listDevices().contains(device.id())))
+                .mapToLong(Device::slots)
                 .sum();
-        return lines.size() > 1
-                && !deviceIds.isEmpty()
-                && machine.listDevices().stream().allMatch(device -> device.slots() < requiredSlotCount)
+        return !deviceIds.isEmpty()
+                && unusedSlotCount < requiredSlotCount
+                && machine.listDevices().stream().allMatch(device -> device.slots() < requiredSlotCount + unlistedSlotCount)
                 && !machine.listDevices()
                         .equals(directory
                                 .getSite(execution.site())
                                 .machines()
                                 .get(execution.machine())
                                 .listDevices());
+    }
+
+    private static long sumSlots(Stream<LedgerLine> lines) {
+        return lines.mapToLong(LedgerLine::acceleratorSlots).sum();
     }
 
     /** A reload starts a new term, as a failover does. */

@@ -16,6 +16,12 @@ import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import io.edgebid.core.model.Device;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import java.util.List;
+import io.edgebid.core.ledger.CapacityChange.Kind;
+import io.edgebid.core.model.Resources;
+
 
 class AnswerCheckTest extends CheckerFixture {
     @Test
@@ -159,6 +165,34 @@ class AnswerCheckTest extends CheckerFixture {
                 .setCause(null);
         assertBrokenRules(Rule.REFUSED_OFFLOAD_MOVED);
         record.addPreload("b", 0, END_MS, null);
+        assertNoViolation();
+    }
+
+    @Test
+    void changedDevicesExcuseNoMoveOfATaskThatCanSpanThem() {
+        List<Device> devices = List.of(new Device("0", 1), new Device("1", 1), new Device("2", 1));
+        // The second commitment gives task a two slots, and task b has none.
+        record.addPreload("a", 0, 1210, Reason.SUSPENDED)
+                .addCommitment("a", ORIGIN, 0, 1, 1210)
+                .addChange(ORIGIN, 1200, Kind.HOLD, "b", "b", 0, new Resources(0, 0, 1))
+                .addChange(ORIGIN, 1300, Kind.RELEASE, "b", "b", 0, new Resources(0, 0, 1))
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createRefused(1200))
+                .redeclareMachines(ORIGIN, new MachineGroup(3, 3, 1000, devices), 1100)
+                .setCause(LedgerLine.Cause.RECOVERY)
+                .addRun("a", HOST, 0, 1500, END_MS, null)
+                .setCause(null);
+        assertBrokenRules(Rule.REFUSED_OFFLOAD_MOVED);
+    }
+
+    @Test
+    void changedDevicesExcuseAMoveIfAnotherTaskMayUseAnyOfThem() {
+        List<Device> devices = List.of(new Device("0", 1), new Device("1", 1));
+        record.addPreload("a", 0, 1210, Reason.SUSPENDED)
+                .addPreload("b", 0, END_MS, null)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createRefused(1200))
+                .redeclareMachines(ORIGIN, new MachineGroup(3, 2, 1000, devices), 1100)
+                .setCause(LedgerLine.Cause.RECOVERY)
+                .addRun("a", HOST, 0, 1500, END_MS, null);
         assertNoViolation();
     }
 

@@ -146,8 +146,12 @@ public final class RecordBuilder {
     }
 
     public RecordBuilder redeclareSlots(String site, int slotsPerMachine, long timeMs) {
+        return redeclareMachines(site, new MachineGroup(3, slotsPerMachine, 1000), timeMs);
+    }
+
+    public RecordBuilder redeclareMachines(String site, MachineGroup machines, long timeMs) {
         redeclarations = List.of(new RunMetadata.Redeclaration(
-                CitySite.of(site, null, 50, List.of(new MachineGroup(3, slotsPerMachine, 1000))),
+                CitySite.of(site, null, 50, List.of(machines)),
                 timeMs * 1000,
                 Map.of(site, List.of(timeMs * 1000))));
         return this;
