@@ -14,8 +14,8 @@ from health_checks import check_health
 from move_checks import check_cancels, check_delayed_answer, check_move_completion
 from policy_checks import check_policies
 from process_checks import check_processes
-from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles, group_by,
-                     read_directory, read_json_lines)
+from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, STEP_PERIOD_US, build_executions, compute_percentiles,
+                     group_by, read_directory, read_json_lines)
 from recovery_checks import check_failovers, check_recoveries
 from status_checks import check_statuses
 from task import FINAL_COUNT, MAX_INLINE_BYTES, STATE_SIZES, get_stop_duration_s
@@ -156,6 +156,7 @@ class SessionChecker:
     def __init__(self, record, findings):
         self.record, self.findings, self.require = record, findings, findings.require
         self.executions = build_executions(record.execution_files)
+        self.reports_by_execution = group_by(record.reports, lambda report: (report["task"], report["fencing_token"]))
         self.tasks = {call["task"]: call["body"] | {"site": call["site"]}
                       for call in record.calls if call["op"] in ("submit", *INEFFECTIVE_STATUSES)}
         self.calls_by_key = group_by((call for call in record.calls if "key" in call), lambda call: call["key"])
@@ -473,14 +474,11 @@ class SessionChecker:
                 check_move_completion(self, task, view, usage)
             self.require(view["state"] != "cancelled" or task_id in cancelled, "P3.spurious_cancel", view)
             if view["state"] == "completed":
-                # A killed node's last step can be 100 ms before its end, so its process's last report counts too.
-                report_ends_us = {report["fencing_token"]: report["end_us"] for report in self.record.reports if report["task"] == task_id}
-                run_time_s = sum(max(0, (run.stop_us or max(run.end_us, report_ends_us.get(run.fencing_token, 0))) - run.ready_us)
-                                 for run in runs) / SECOND_US
+                run_time_s = sum(map(self._measure_running_us, runs)) / SECOND_US
                 reported_completion = self.get_behavior(task_id) == "complete" and any(
                     report["task"] == task_id and report["last_count"] >= FINAL_COUNT for report in self.record.reports)
                 self.require(reported_completion or any(run.stop_reason == "completed" for run in runs)
-                             and run_time_s >= task["duration_s"] - 0.01, "P3.completed_early", view, runs)
+                             and run_time_s >= task["duration_s"] - 0.01, "P3.completed_early", f"{run_time_s=}", view, runs)
                 if runs and not self.record.describe_faults(runs[0].start_us, runs[-1].end_us,
                                                             {task["site"], *(run.site for run in runs)}):
                     # Loading and exiting are not running time, so a process's own reports count.
@@ -491,6 +489,16 @@ class SessionChecker:
                         run_time_s = sum(max(0, run.end_us - run.ready_us) for run in runs) / SECOND_US
                     self.require(run_time_s <= task["duration_s"] + 0.2 * len(runs), "api.duration_not_carried", view, runs)
         self._check_final_capacity(call["site"], call["node"])
+
+    def _measure_running_us(self, run):
+        """Returns the time from readiness to the end. A node records both late or not at all, so the process's reports count too."""
+        reports = self.reports_by_execution[run.task, run.fencing_token]
+        # Earlier releases do not record readiness.
+        ready_us = run.ready_us if self.record.is_upgraded(run.site, run.start_us) else run.start_us
+        end_us = run.stop_us or max([run.end_us, *(report["end_us"] for report in reports)])
+        ready_us = min([ready_us, *(report["start_us"] for report in reports)])
+        # A node counts the whole step in which a process became ready.
+        return max(0, end_us - max(run.start_us, ready_us - STEP_PERIOD_US * self.record.has_processes))
 
     def _check_final_capacity(self, site, node):
         for call in self.successes["site"]:
