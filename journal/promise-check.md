@@ -703,3 +703,42 @@ We stopped 6012 and 6021 to change the tool. `flood`, `failing`, most cases and 
 | A site whose upgrade never ran counted as upgraded (`status.counts` in 5002) | It counts as old |
 | `P3.completed_early` ended a killed execution at its node's last step. The task of 6019 had worked 3.03 s of 3 | Its process's last report counts too. The rule still detects its damage |
 | A late recovery ended an upgrade | It is still a violation, and the session continues |
+
+## Twelfth check: before the last fixes of 0.4.0
+
+The checker had written none of the product, and changed none.
+
+### Changes that had no review
+
+| Change | Verdict |
+|---|---|
+| `preparing` in `bench_checks.py` | Too wide: any ready execution excused it, even a submission's own. It now takes an offload, a ready source at another site, a commit at the winner before the answer, and not a simulated camera whose winner has its model. Two new damages are detected |
+| A quorum in `bench_checks.py` | Wrong both ways. Any two faults of voters near a request excused it, even in turn or of one voter, and two restarted voters passed for a quorum. It now follows each voter. Two simulated scenarios had 13 and 12 false `P4.deadline` violations, and have none |
+| A late recovery no longer ends a session | As strict: it stays a violation |
+| A site whose upgrade never ran counts as old | Too wide. An upgrade that never got its turn among the faults ended silently, and kept the old release's exceptions. That is now `node.upgrade_incomplete` |
+| A killed execution ends at its last report | Right. But the rule counted loading as running time, so a model server's task could complete 2 s early. It now counts from readiness, which gave finding 1 |
+| `MoveTraceTest.failedWinner` | As strict. The trace is exact, and the source still stops only after the second winner is prepared |
+| `ReleasedDataTest` computes the commitments | Too wide: the stored total had also shown that tasks stay at their sites. Now only a guest may move, and only by a recovery |
+| `lacksSlotsToRestart` after changed devices | Too wide, as the tenth check said. A task that can span unused devices is no longer excused. Its test failed before the change; seeds 1..1500 pass |
+
+**The exit that took 22 s** (seed 6053) broke no promise: `shutdown_timeout_s` allows 150 s, and an evacuation and a stop can each wait 10 s for a task that ignores SIGTERM.
+Its record was not kept, so that cause is a guess. The tool now waits 150 s, or 20 s as before if the whole site stops, and prints `shutdown_ms`.
+
+### What ran
+
+Eight cores of a shared host, one city at a time. Each session ran once on d6fe3b71, and passed.
+
+| Seed | Session | Faults | Calls |
+|---|---|---|---|
+| 6053 | `fleet X` from 0.3.0, `machine`. The slowest exit took 11.7 s | 69 | 15,932 |
+| 7001 | `fleet S` | 25 | 2,951 |
+| 7002 | `flood` | 30 | 62,004 |
+| 7003 | `failing X` | 25 | 2,922 |
+| 7004 | `policy`, `shutdown` | 26 | 9,400 |
+
+`.ci/check-faults black-box` passed three times of three, in 308, 298 and 296 s, so `.ci/run` calls it. Three runs cannot exclude a rare failure.
+
+| Finding | State |
+|---|---|
+| 1. A process completes up to 0.11 s early, since its node counts the whole step in which it became ready | Reported. The rule allows a process one step of 0.2 s, and never more than before |
+| 2. The 986 reruns after completion in 6053, 7001 and 7002 followed a lost quorum (982), an isolated machine (3) or a partition (1). The docs named neither of the first two | Reported |

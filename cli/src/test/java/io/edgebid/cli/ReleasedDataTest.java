@@ -85,7 +85,8 @@ class ReleasedDataTest {
                 .as("endpoints of %s", id)
                 .contains("checkpoint=" + storedToken);
         String storedSite = stored.path("site").textValue();
-        if (storedSite != null && !storedSite.equals(city.getJson(site, path).path("site").textValue())) {
+        if (storedSite != null
+                && !storedSite.equals(city.getJson(site, path).path("site").textValue())) {
             assertThat(storedSite).as("stored site of %s, which has moved", id).isNotEqualTo(site);
             assertThat(city.getJson(site, path + "/history").get("events").findValuesAsText("cause"))
                     .as("causes of the moves of %s", id)

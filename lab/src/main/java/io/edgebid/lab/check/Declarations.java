@@ -93,7 +93,8 @@ final class Declarations {
                 .sum();
         return !deviceIds.isEmpty()
                 && unusedSlotCount < requiredSlotCount
-                && machine.listDevices().stream().allMatch(device -> device.slots() < requiredSlotCount + unlistedSlotCount)
+                && machine.listDevices().stream()
+                        .allMatch(device -> device.slots() < requiredSlotCount + unlistedSlotCount)
                 && !machine.listDevices()
                         .equals(directory
                                 .getSite(execution.site())

@@ -3,10 +3,14 @@ package io.edgebid.lab.check;
 import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
 
+import io.edgebid.core.ledger.CapacityChange.Kind;
+import io.edgebid.core.model.Device;
+import io.edgebid.core.model.Resources;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
@@ -16,12 +20,6 @@ import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.edgebid.core.model.Device;
-import io.edgebid.lab.scenario.City.MachineGroup;
-import java.util.List;
-import io.edgebid.core.ledger.CapacityChange.Kind;
-import io.edgebid.core.model.Resources;
-
 
 class AnswerCheckTest extends CheckerFixture {
     @Test

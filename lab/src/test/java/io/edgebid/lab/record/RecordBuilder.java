@@ -151,9 +151,7 @@ public final class RecordBuilder {
 
     public RecordBuilder redeclareMachines(String site, MachineGroup machines, long timeMs) {
         redeclarations = List.of(new RunMetadata.Redeclaration(
-                CitySite.of(site, null, 50, List.of(machines)),
-                timeMs * 1000,
-                Map.of(site, List.of(timeMs * 1000))));
+                CitySite.of(site, null, 50, List.of(machines)), timeMs * 1000, Map.of(site, List.of(timeMs * 1000))));
         return this;
     }
 
