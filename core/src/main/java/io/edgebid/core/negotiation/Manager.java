@@ -189,7 +189,7 @@ public final class Manager {
             if (offer.hasBid() && !offer.isLatencyVerified()) {
                 // Usually queueing delay rather than a slower link, which another sample will show.
                 offer.reason = DeclineReason.DECLINE_REASON_LATENCY;
-                prober.requestSample(offer.peer, () -> changedNegotiations.add(negotiation));
+                prober.requestSample(offer.peer, createReview(negotiation));
                 repliesDueNanos = Math.max(repliesDueNanos, dueNanos);
             } else if (offer.getState() == Offer.State.ACCEPTED) {
                 accepted = chooseCheaper(accepted, offer);
@@ -407,8 +407,12 @@ public final class Manager {
         long dueNanos = Math.min(timeNanos, negotiation.demand.deadlineNanos());
         if (negotiation.reviewNanos <= context.getNowNanos() || dueNanos < negotiation.reviewNanos) {
             negotiation.reviewNanos = dueNanos;
-            context.scheduleAt(dueNanos, () -> changedNegotiations.add(negotiation));
+            context.scheduleAt(dueNanos, createReview(negotiation));
         }
+    }
+
+    private Runnable createReview(Negotiation negotiation) {
+        return () -> changedNegotiations.add(negotiation);
     }
 
     private @Nullable Offer findOffer(String site, Attempt attempt) {

@@ -138,7 +138,9 @@ public final class Prober {
         if (!sampleListeners.containsKey(peer) || context.getAge(peer.getProbeNanos()) > peers.getReplyTimeout(peer)) {
             sendSpacedProbe(peer);
         }
-        sampleListeners.computeIfAbsent(peer, _ -> new ArrayList<>()).add(onSample);
+        List<Runnable> listeners = sampleListeners.getOrDefault(peer, new ArrayList<>());
+        listeners.add(onSample);
+        sampleListeners.put(peer, listeners);
     }
 
     public void handleProbeReply(Peer peer, Probe reply) {
@@ -148,7 +150,9 @@ public final class Prober {
         }
         List<Runnable> listeners = sampleListeners.remove(peer);
         if (listeners != null) {
-            listeners.forEach(Runnable::run);
+            for (Runnable listener : listeners) {
+                listener.run();
+            }
         }
     }
 

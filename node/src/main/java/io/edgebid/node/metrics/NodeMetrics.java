@@ -23,6 +23,7 @@ public final class NodeMetrics {
 
     public static void addRoute(
             ApiServer server, NodeService service, NodeId id, Node node, Transport transport, Supplier<NodeInfo> info) {
+        new RequestMetrics(new MetricRegistry(id)).exerciseCounting();
         MetricRegistry registry = new MetricRegistry(id);
         server.getRouter().setObserver(new RequestMetrics(registry));
         node.setMoveDurationListener(new MoveMetrics(registry));

@@ -7,6 +7,8 @@ import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.node.http.ApiConversions;
 import io.edgebid.node.http.ApiObserver;
+import io.edgebid.node.platform.JitWarmUp;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -50,6 +52,16 @@ final class RequestMetrics implements ApiObserver {
                 refusalsByReason.put(reason, refusals.labelValues(code));
             }
         });
+    }
+
+    /** Counts made-up answers, so that the first real one loads no class. The registry must then be discarded. */
+    void exerciseCounting() {
+        ClientReply reply =
+                ClientReply.newBuilder().setAnswer(Answer.getDefaultInstance()).build();
+        for (int round = 0; round < JitWarmUp.ROUND_COUNT; round++) {
+            onLeaderReply(ClientRequest.getDefaultInstance(), reply, /* ageNanos= */ round);
+            onResponse(HttpResponseStatus.OK.code());
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 
 /**
  * Saves one member's entries beside the event loop, and withholds whatever says that they are durable until they are: a
@@ -68,7 +69,12 @@ final class LogWriter {
             // The leader has repeated its request, and would step down after a silence as long as a slow sync.
             sendPacket(leader, packet.clone().setLogIndex(store.getSavedIndex()).clearFlowSequence());
         }
-        acknowledgements.removeIf(earlier -> earlier.packet().getLogIndex() == packet.getLogIndex());
+        // No lambda: this first runs in a burst, where linking one would stall the loop (journal/commit-path.md).
+        for (Iterator<Acknowledgement> earlier = acknowledgements.iterator(); earlier.hasNext(); ) {
+            if (earlier.next().packet().getLogIndex() == packet.getLogIndex()) {
+                earlier.remove();
+            }
+        }
         acknowledgements.add(new Acknowledgement(leader, packet));
     }
 

@@ -2,10 +2,12 @@ package io.edgebid.node.server;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.node.platform.Disk;
+import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.proto.LogFileRecord;
 import io.edgebid.node.storage.WriteAheadLog;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 
 /** Appends to a scratch log, since {@link ProtocolWarmUp} uses no real file and a quiet site may commit too seldom. */
 final class DiskWarmUp {
@@ -24,5 +26,14 @@ final class DiskWarmUp {
             }
         }
         disk.deleteFile(FILE_NAME);
+    }
+
+    /** A follower first uses the log's thread when a burst slows its syncs, which is the worst time to start one. */
+    static void exerciseLogThread(EventLoop loop) {
+        Semaphore finished = new Semaphore(0);
+        JitWarmUp.repeatRounds(_ -> {
+            loop.executeLogWrite(() -> {}, finished::release);
+            finished.acquireUninterruptibly();
+        });
     }
 }

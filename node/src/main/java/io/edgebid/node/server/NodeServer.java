@@ -138,6 +138,7 @@ public final class NodeServer {
 
     public void start() {
         var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin);
+        DiskWarmUp.exerciseLogThread(loop);
         Runtime runtime = Runtime.getRuntime();
         new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                 .start();

@@ -166,7 +166,8 @@ final class ProtocolWarmUp implements EventLoop {
 
     private void sendBatch(int requestCount, IntFunction<ClientRequest.Builder> createRequest) {
         List<ClientReply> replies = new ArrayList<>();
-        Node gateway = requireNonNull(nodes.get(new NodeId(SITES.getFirst().id(), 1)));
+        ServiceBridge gateway = new ServiceBridge(
+                requireNonNull(nodes.get(new NodeId(SITES.getFirst().id(), 1))), this, this);
         for (int index = 0; index < requestCount; index++) {
             ClientRequest request = createRequest.apply(index).build();
             execute(() -> gateway.handleRequest(request, replies::add));
