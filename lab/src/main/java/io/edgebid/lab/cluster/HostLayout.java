@@ -1,6 +1,7 @@
 package io.edgebid.lab.cluster;
 
 import io.edgebid.api.ApiLimits;
+import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.install.FileTrees;
@@ -9,6 +10,7 @@ import io.edgebid.node.config.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +52,15 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         }
         Map<NodeId, NodeAddress> addresses = new HashMap<>();
         Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        for (int index = 0; index < nodes.size(); index++) {
+        List<NodeId> ordered = orderNodes(spec.directory());
+        for (int index = 0; index < ordered.size(); index++) {
             String host = hosts.get(index % hosts.size());
             int port = firstPort + index / hosts.size() * NodeAddress.PORTS_PER_NODE;
             addresses.put(
-                    nodes.get(index),
+                    ordered.get(index),
                     NodeAddress.ofConsecutivePorts(
                             host, listenHost == null ? spec.getListenHost(host) : listenHost, port));
-            nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(nodes.get(index));
+            nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(ordered.get(index));
         }
         ClusterGenerator generator = new ClusterGenerator(spec, addresses, TokenFile.generateToken());
         for (Map.Entry<String, List<NodeId>> host : nodesByHost.entrySet()) {
@@ -65,5 +68,18 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         }
         generator.writeClientFiles(new ClusterDirectory(root));
         generator.createManifest(nodes).write(root);
+    }
+
+    /** A site's first node leads at the start. Unrotated, those would share a third of the hosts if three divides their count. */
+    private List<NodeId> orderNodes(Directory directory) {
+        List<NodeId> ordered = new ArrayList<>();
+        int siteIndex = 0;
+        for (Site site : directory.getSites()) {
+            List<Integer> indexes = new ArrayList<>(site.listNodes());
+            Collections.rotate(
+                    indexes.subList(0, Math.min(indexes.size(), Site.VOTER_COUNT)), siteIndex++ / hosts.size());
+            indexes.forEach(index -> ordered.add(new NodeId(site.id(), index)));
+        }
+        return ordered;
     }
 }

@@ -109,6 +109,18 @@ class ClusterSetupTest {
     }
 
     @Test
+    void spreadsTheFirstLeadersOverThreeHosts() throws IOException {
+        new HostLayout(HOSTS.subList(0, 3), null, 10_000, 11_000).writeDirectories(createSpec(9, 3), directory);
+
+        ClusterManifest manifest = ClusterManifest.read(directory);
+        for (String host : HOSTS.subList(0, 3)) {
+            assertThat(manifest.listSites())
+                    .filteredOn(site -> manifest.listApiUrls(site).getFirst().getHost().equals(host))
+                    .hasSize(3);
+        }
+    }
+
+    @Test
     void rejectsAnInvalidHostLayout() {
         assertThatIllegalArgumentException()
                 .isThrownBy(
