@@ -115,7 +115,8 @@ class ClusterSetupTest {
         ClusterManifest manifest = ClusterManifest.read(directory);
         for (String host : HOSTS.subList(0, 3)) {
             assertThat(manifest.listSites())
-                    .filteredOn(site -> manifest.listApiUrls(site).getFirst().getHost().equals(host))
+                    .filteredOn(site ->
+                            manifest.listApiUrls(site).getFirst().getHost().equals(host))
                     .hasSize(3);
         }
     }
