@@ -30,7 +30,10 @@ It blocked the receiver for 0.6 s, and so its worker and API. MicroRaft installs
 | Decode each chunk on arrival | Not built: a first snapshot's chunks end in the middle of a row |
 | **Withhold the last chunk, decode and write beside the loop, then deliver it** | To Raft it is a slow network. The results are used only if they are for the very chunks that it installs |
 
-In `SiteLogTest`, with 40 MiB, syncs of 20 ms and an injected decoding time of 4 s, the longest stall fell from 4.2 s to at most 0.1 s. It was not timed on real processes.
+In `SiteLogTest`, with 40 MiB, syncs of 20 ms and an injected decoding time of 4 s, the longest stall fell from 4.2 s to at most 0.1 s.
+On 3 real processes and 6 cores, with 15,000 tasks of 1 KiB of parameters, one node was killed and restarted three times with each build, not alternately.
+Its slowest answer to `/readyz`, after the first, fell from 453, 608 and 563 ms to 174, 122 and 151. It was ready after 8 to 9 s before, and 8 to 11 s now.
+The log files differed, 92 MiB before and 64 now, so part of the gain may be that.
 
 **The first version could starve a node.** If the leader takes snapshots faster than one is prepared, each is superseded before its delivery.
 With background work up to 4 s late, 84 of 1,000 seeds of `SiteLogFaultTest` lacked a voter 10 s after the faults. The snapshot after a superseded one is now installed on the loop, and all 1,000 pass.
