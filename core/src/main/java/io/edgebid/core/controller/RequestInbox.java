@@ -28,10 +28,21 @@ final class RequestInbox {
         return entriesByCaller.isEmpty();
     }
 
-    /** Removes the oldest requests, up to {@link WorkLimits#MAX_REQUESTS_PER_BATCH}, and passes each to {@code handler}. */
-    void takeBatch(Consumer<Entry> handler) {
-        for (int count = 0; count < WorkLimits.MAX_REQUESTS_PER_BATCH && !entriesByCaller.isEmpty(); count++) {
+    /** Removes the oldest requests, up to a batch's limit, and passes each to {@code handler}. */
+    void takeBatch(boolean admissionBacklogged, Consumer<Entry> handler) {
+        for (int count = 0; !entriesByCaller.isEmpty() && count < getBatchLimit(admissionBacklogged); count++) {
             handler.accept(entriesByCaller.pollFirstEntry().getValue());
         }
+    }
+
+    /**
+     * A request that only joins the admission queue is little work. It must not wait here, where neither its priority
+     * nor its deadline counts (journal/admission-queue.md).
+     */
+    private int getBatchLimit(boolean admissionBacklogged) {
+        ClientRequest next = entriesByCaller.firstEntry().getValue().request();
+        return admissionBacklogged && (next.hasSubmit() || next.hasPutTask() || next.hasOffloadTaskId())
+                ? WorkLimits.MAX_OPEN_REQUEST_COUNT
+                : WorkLimits.MAX_REQUESTS_PER_BATCH;
     }
 }

@@ -159,7 +159,7 @@ public final class SiteController {
         advanceTime(nowNanos);
         components.blobs.startCopies();
         if (started) {
-            inbox.takeBatch(entry -> {
+            inbox.takeBatch(components.requests.getAdmission().isBacklogged(), entry -> {
                 requestHandler.handleRequest(entry.caller(), entry.request(), entry.firstSentNanos());
                 endTransaction();
             });

@@ -133,6 +133,11 @@ public final class AdmissionQueue {
         return isOverloaded(Integer.MIN_VALUE);
     }
 
+    /** Returns whether requests are waiting, or have recently been refused for lack of time. */
+    public boolean isBacklogged() {
+        return !waiting.isEmpty() || isOverloaded();
+    }
+
     /** Returns whether this node is short of processor time, by how late its timers run. */
     boolean isSaturated() {
         return context.getTimers().getDelay().isSaturated();

@@ -18,9 +18,13 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaderNotice;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** A new leader gets every open request of its site at once. */
@@ -31,7 +35,7 @@ class RequestInboxTest implements Quorum {
     private final SiteController controller = new SiteController(
             new LeaderContext(
                     new NodeId("a", 0),
-                    new Directory(List.of(SITE)),
+                    new Directory(List.of(SITE, new Site("b", "", 100, List.of(new Machine(0, 4, 4000))))),
                     Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {}),
                     new SplittableRandom(1),
                     0),
@@ -70,9 +74,47 @@ class RequestInboxTest implements Quorum {
         assertThat(countReplies()).isEqualTo(WorkLimits.MAX_BACKLOG_COUNT);
     }
 
+    @Test
+    void takesMoreSubmissionsInABatchOnceTheyOnlyJoinTheAdmissionQueue() {
+        sendRequests(10_000, RequestInboxTest::createSubmission);
+
+        // Nine batches overfill the admission window, and three more the queue.
+        for (int batchCount = 0; batchCount < 12; batchCount++) {
+            controller.endBatch(NOW_NANOS);
+        }
+        var _ = controller.takeOutput();
+
+        assertThat(runBatch())
+                .filteredOn(Frame::hasReply)
+                .hasSize(WorkLimits.MAX_OPEN_REQUEST_COUNT)
+                .allMatch(frame -> frame.getReply().getReply().getAnswer().getReason() == RefusalReason.REFUSAL_REASON_OVERLOADED);
+    }
+
+    @Test
+    void takesNoMoreReadsInAnOverload() {
+        sendRequests(5_000, RequestInboxTest::createSubmission);
+        for (int batchCount = 0; batchCount < 50; batchCount++) {
+            controller.endBatch(NOW_NANOS);
+        }
+        var _ = controller.takeOutput();
+        sendRequests(3_000);
+
+        assertThat(runBatch()).filteredOn(Frame::hasReply).hasSize(WorkLimits.MAX_REQUESTS_PER_BATCH);
+    }
+
+    /** The task does not fit here, and the other site never replies. */
+    private static ClientRequest.Builder createSubmission(int index) {
+        TaskSpec.Builder spec = TaskSpec.newBuilder().setId("task-" + index).setModel("model").setAcceleratorSlots(1).setMemoryMib(2000).setUplinkMbps(1).setLatencyLimitMs(100).setDurationMs(1000);
+        return ClientRequest.newBuilder().setIdempotencyKey("key-" + index).setSubmit(SubmitTask.newBuilder().setSpec(spec));
+    }
+
     private void sendRequests(int requestCount) {
+        sendRequests(requestCount, _ -> ClientRequest.newBuilder().setGetTaskId("task"));
+    }
+
+    private void sendRequests(int requestCount, IntFunction<ClientRequest.Builder> createRequest) {
         for (int callId = 0; callId < requestCount; callId++) {
-            ClientRequest.Builder request = ClientRequest.newBuilder().setGetTaskId("task");
+            ClientRequest.Builder request = createRequest.apply(callId);
             controller.handleRequest(
                     0,
                     ForwardedRequest.newBuilder()
