@@ -78,7 +78,9 @@ final class RequestThrottle {
         if (waiting.contains(entry)) {
             var _ = scheduler.schedule(calledNanos + QUEUE_TIMEOUT_NANOS - scheduler.nanoTime(), () -> {
                 sendWaitingRequests();
-                if (waiting.remove(entry)) {
+                if (waiting.contains(entry) && !isLimiting()) {
+                    sendRequest(entry);
+                } else if (waiting.remove(entry)) {
                     onRefused.run();
                 }
             });
@@ -121,8 +123,13 @@ final class RequestThrottle {
         return openCount >= Math.max(MIN_OPEN_COUNT, answerTimesNanos.size());
     }
 
+    /** A site that answers nothing may be too busy to report it. Requests then wait, but are not refused. */
+    private boolean isStalled() {
+        return isAtLimit() && answerTimesNanos.isEmpty();
+    }
+
     private void sendWaitingRequests() {
-        while (!waiting.isEmpty() && !isLimiting()) {
+        while (!waiting.isEmpty() && !isLimiting() && !isStalled()) {
             sendRequest(waiting.last());
         }
     }

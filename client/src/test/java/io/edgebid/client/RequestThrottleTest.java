@@ -74,6 +74,18 @@ class RequestThrottleTest implements Scheduler {
     }
 
     @Test
+    void delaysButDoesNotRefuseRequestsToASiteThatStallsBeforeItReportsBusy() {
+        busy = false;
+        siteIdleNanos = MILLISECONDS.toNanos(1_900);
+
+        offerLoad(450, MILLISECONDS.toNanos(1));
+        assertThat(sentIds).hasSize(RequestThrottle.MIN_OPEN_COUNT + 200);
+
+        advanceTime(MILLISECONDS.toNanos(500));
+        assertThat(sentIds).hasSize(450);
+    }
+
+    @Test
     void sendsAnUrgentRequestBeforeYoungerOnes() {
         offerLoad(1_000, MILLISECONDS.toNanos(1));
         int sentCount = sentIds.size();

@@ -234,7 +234,8 @@ public final class Manager {
     /** A handover has three commits, and takes about twice as long as the bid's round trip, which has one. */
     private boolean isTooSlowToStart(Offer winner) {
         Demand demand = winner.negotiation.demand;
-        long handoverNanos = 2 * (winner.getFirstChangeNanos() - winner.announcedNanos);
+        // Not the first reply, which may be a decline that waited for no commit.
+        long handoverNanos = 2 * (winner.getChangeNanos() - winner.announcedNanos);
         return mayExceedHandoverBudget(demand)
                 && context.getNowNanos() + handoverNanos > demand.deadlineNanos() + Timing.HANDOVER_BUDGET;
     }
@@ -283,13 +284,7 @@ public final class Manager {
     private void startRound(Negotiation negotiation) {
         // Slow handovers fill the sites with holds, so wide rounds would be declined, and slow them further.
         boolean throttled = isOverloaded.getAsBoolean() && negotiation.demand.cause() != MoveCause.MOVE_CAUSE_RECOVERY;
-        boolean tooLate = negotiation.roundCount > 0
-                && mayExceedHandoverBudget(negotiation.demand)
-                && context.getNowNanos() > negotiation.demand.deadlineNanos() - Timing.DECISION_DEADLINE / 2;
-        if (tooLate
-                || (throttled
-                        && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT
-                        && !negotiation.hasUndecidedOffer())) {
+        if (throttled && negotiation.roundCount >= MAX_OVERLOAD_ROUND_COUNT && !negotiation.hasUndecidedOffer()) {
             refuseAsOverloaded(negotiation);
             return;
         }
@@ -310,7 +305,20 @@ public final class Manager {
             }
             return;
         }
-        announce(negotiation, throttled ? selection.bidders().subList(0, 1) : selection.bidders());
+        announce(
+                negotiation,
+                throttled || isCongested(negotiation) ? selection.bidders().subList(0, 1) : selection.bidders());
+    }
+
+    /**
+     * Returns whether slow handovers seem to fill the sites with holds. Every site of a wide round would bid once those
+     * end, and slow the next handovers further (journal/client-throttle.md).
+     */
+    private boolean isCongested(Negotiation negotiation) {
+        return mayExceedHandoverBudget(negotiation.demand)
+                && context.getAge(negotiation.startNanos) > Timing.REPLY_TIMEOUT
+                && negotiation.offers.values().stream()
+                        .anyMatch(offer -> offer.reason == DeclineReason.DECLINE_REASON_HELD);
     }
 
     private void announce(Negotiation negotiation, List<Peer> bidders) {

@@ -87,7 +87,8 @@ class RequestInboxTest implements Quorum {
         assertThat(runBatch())
                 .filteredOn(Frame::hasReply)
                 .hasSize(WorkLimits.MAX_OPEN_REQUEST_COUNT)
-                .allMatch(frame -> frame.getReply().getReply().getAnswer().getReason() == RefusalReason.REFUSAL_REASON_OVERLOADED);
+                .allMatch(frame ->
+                        frame.getReply().getReply().getAnswer().getReason() == RefusalReason.REFUSAL_REASON_OVERLOADED);
     }
 
     @Test
@@ -104,8 +105,17 @@ class RequestInboxTest implements Quorum {
 
     /** The task does not fit here, and the other site never replies. */
     private static ClientRequest.Builder createSubmission(int index) {
-        TaskSpec.Builder spec = TaskSpec.newBuilder().setId("task-" + index).setModel("model").setAcceleratorSlots(1).setMemoryMib(2000).setUplinkMbps(1).setLatencyLimitMs(100).setDurationMs(1000);
-        return ClientRequest.newBuilder().setIdempotencyKey("key-" + index).setSubmit(SubmitTask.newBuilder().setSpec(spec));
+        TaskSpec.Builder spec = TaskSpec.newBuilder()
+                .setId("task-" + index)
+                .setModel("model")
+                .setAcceleratorSlots(1)
+                .setMemoryMib(2000)
+                .setUplinkMbps(1)
+                .setLatencyLimitMs(100)
+                .setDurationMs(1000);
+        return ClientRequest.newBuilder()
+                .setIdempotencyKey("key-" + index)
+                .setSubmit(SubmitTask.newBuilder().setSpec(spec));
     }
 
     private void sendRequests(int requestCount) {

@@ -29,9 +29,41 @@ class SaturatedOriginTest extends AbstractProtocolTest {
     }
 
     @Test
-    void stopsAskingOnceHalfOfTheTimeForADecisionHasPassed() {
-        assertThat(submitWithDelayedBid(1400, /* saturated= */ true).getReason())
-                .isEqualTo(RefusalReason.REFUSAL_REASON_OVERLOADED);
+    void refusesALateBidThatRevisesAPromptDecline() {
+        startCityWithHeldHosts(1);
+        runLeader(400, /* saturated= */ true);
+
+        var reply = city.startSubmit(ORIGIN, createTask(TASK));
+        runLeader(1200, /* saturated= */ true);
+
+        assertThat(city.awaitAnswer(reply).getReason()).isEqualTo(RefusalReason.REFUSAL_REASON_OVERLOADED);
+    }
+
+    @Test
+    void asksOneSiteARoundOnceHoldsHaveDelayedTheNegotiation() {
+        assertThat(countSecondRoundSites(280, /* saturated= */ true)).isOne();
+    }
+
+    @Test
+    void widensRoundsIfDeclinesArePromptOrTheOriginHasProcessorTime() {
+        assertThat(countSecondRoundSites(120, /* saturated= */ true)).isGreaterThan(1);
+        assertThat(countSecondRoundSites(200, /* saturated= */ false)).isGreaterThan(1);
+    }
+
+    @Test
+    void reportsBusyBeforeItIsSaturated() {
+        SimulatedNode leader = city.getLeader(ORIGIN);
+        assertThat(leader.getStatus().busy()).isFalse();
+
+        // No timer runs 4 ms late.
+        for (int pauseCount = 0; pauseCount < 1000; pauseCount++) {
+            leader.pause();
+            city.advanceMillis(3.9);
+            leader.resume();
+            city.advanceMillis(0.04);
+        }
+
+        assertThat(leader.getStatus().busy()).isTrue();
     }
 
     @Test
@@ -52,6 +84,40 @@ class SaturatedOriginTest extends AbstractProtocolTest {
         bids.stopCapture();
         bids.deliverFrames();
         return city.awaitAnswer(reply);
+    }
+
+    /** Another origin holds each host's only slot for the next 1.2 s, since it receives no bid. */
+    private void startCityWithHeldHosts(int hostCount) {
+        CityFixture.Builder builder =
+                CityFixture.builder().addSite(ORIGIN, 3, 0).addSite("competitor", 3, 0);
+        for (int index = 0; index < hostCount; index++) {
+            builder.addSite(createSiteWithOneWorker(HOST + index, 1));
+        }
+        city = builder.startCity();
+        city.advanceMillis(1000);
+        city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasBid).and(CityFixture.isTo("competitor")));
+        for (int index = 0; index < 2 * hostCount; index++) {
+            var _ = city.startSubmit("competitor", createTask("competing-" + index));
+        }
+    }
+
+    private long countSecondRoundSites(int declineDelayMillis, boolean saturated) {
+        startCityWithHeldHosts(8);
+        runLeader(400, saturated);
+        var isDecline = CityFixture.hasMessage(SiteMessage::hasDecline).and(CityFixture.isTo(ORIGIN));
+        var declines = city.interceptFrames(isDecline);
+        var _ = city.startSubmit(ORIGIN, createTask(TASK));
+        runLeader(declineDelayMillis, saturated);
+        city.advanceMillis(5);
+        var sent = city.recordFrames(CityFixture.isFrom(ORIGIN));
+        declines.deliverFrames();
+        city.interceptFrames(isDecline);
+        runLeader(80, saturated);
+        return sent.listMessages().stream()
+                .filter(SiteMessage::hasAnnouncement)
+                .map(message -> message.getAnnouncement().getAttemptId())
+                .distinct()
+                .count();
     }
 
     /** A saturated leader runs for 1 ms in every 40. */
