@@ -120,6 +120,9 @@ Eight were errors of the checks:
 | 173837 | `not_started_without_fault` | The winner failed, and the task started at a third site before its shed was answered. The check took that execution for the source |
 | 187891 | `task_view` | The completion arrived after the worker's lease had lapsed, so the host could have restarted the task. The origin could not reach the host, and `cancelling` was the right answer |
 
+Seeds 400,001 to 432,000 ran on cf40e3b7, and 420101 (`not_started_without_fault`) failed by an error of the check. A prepared winner failed while the source was stopping,
+and the task resumed there 2 ms before its shed was answered. As in 173837, the check took that execution for the source.
+
 ### Late completions
 
 In seed 240732 (`run_after_completion`), an isolated worker delivered its completion after its lease had lapsed and its reservation was released. The host relayed

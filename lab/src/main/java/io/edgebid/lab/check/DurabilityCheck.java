@@ -142,7 +142,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
 
     /**
      * A shed is answered once all of its tasks are. By then a ready task may have lost the winner {@code host} and started
-     * at a third site, which is not the source of its move.
+     * at a third site, or resumed after its cutover. Neither execution is the source of its move.
      */
     private boolean hasMovedOnBeforeAnswer(TaskTimeline task, String host, Interval wait) {
         return task.findExecutionBefore(wait.startUs())
@@ -151,7 +151,9 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                 && task.executions().stream()
                                         .anyMatch(next -> wait.contains(next.startUs())
                                                 && !next.site().equals(host)
-                                                && !next.site().equals(source.site())))
+                                                && (!next.site().equals(source.site())
+                                                        || (source.stopReason() == Reason.SUSPENDED
+                                                                && wait.contains(source.stopUs())))))
                         .isPresent()
                 && !canServeAtOnce(task, host, wait);
     }

@@ -75,6 +75,22 @@ class DurabilityCheckTest extends CheckerFixture {
                 .hasSize(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"SUSPENDED, 1150, 0", "SUSPENDED, 900, 1", "SHUTDOWN, 1150, 1"})
+    void allowsPreparingIfAReadyTaskResumedBeforeTheAnswer(Reason stopReason, long stopMs, int expectedCount) {
+        record.addPreload("a", 0, stopMs, stopReason)
+                .addReady(100)
+                .addRequest(new Offload(1000.0, "a", ORIGIN), createPreparing(1160, HOST))
+                .addConfirmedHold("a", HOST, 1005, 1010)
+                .addCommitment("a", HOST, 0, 1010, 1100)
+                .addExecution("a", ORIGIN, 0, 1155, END_MS, null, 1_000_000)
+                .addReady(1180);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.NOT_STARTED_WITHOUT_FAULT)
+                .hasSize(expectedCount);
+    }
+
     @Test
     void requiresHoldForUnstartedPlacement() {
         record.addSubmit(1000, "a", createPlaced(2900, HOST, false))
