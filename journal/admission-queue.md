@@ -94,3 +94,22 @@ thousands of ports in TIME_WAIT and read only 256 responses for each batch of se
 
 The API's thread needs about 60 µs a request, and is stopped by the same collections. We expect it to saturate a little above 10,000 a second at one node, and answers are then late.
 The load of a whole saturated host (`--shape sustained` on 3 cores) was not measured again.
+
+## A standing queue in the inbox
+
+At 8,000 a second on shared cores, three runs placed 2,325, 3,705 and 3,538 a second, and release 0.3.0 between them 4,008 and 4,402. The first had 163 late and 101 unknown answers,
+and even its refusals waited a second. A slow leader runs only 40 to 200 batches a second, each took 128 requests, and the gateway repeats every request that is 400 ms old.
+At 12,000 a second, 6,169 requests waited in `RequestInbox`, where neither priority nor deadlines count, while the admission window was empty.
+
+While the admission queue has a backlog, a batch now takes up to 1,024 submissions and offloads, since they only join that queue. In one run each at 12,000 a second:
+
+| Build | Placed per second | Late answers | Wait p50; longest, ms | Urgent requests refused, of 9,600 |
+|---|---|---|---|---|
+| Before | 3,397 | 75 | 872; 2,070 | 2,041 |
+| After | 2,943 | 0 | 452; 1,658 | 3,462 |
+
+The refusals of urgent requests at that rate were not traced. [At 8,000](../docs/performance.md#past-saturation), goodput is 5% below that of 0.3.0. The leader's profile is flat:
+validating frames takes 10% of its samples and compacting events 7%. Young collections take a quarter of its time in both releases.
+
+Three runs stopped for over 10 s in the driver, with 19,800 connections open. Linux searches the even ephemeral ports first, and there are 14,116.
+With eight source addresses, its lag was 62 ms at 18,462 connections. That probably explains the earlier stops of 7 s too.

@@ -5,7 +5,7 @@ It continues [the admission queue](admission-queue.md), which protects one origi
 ## Problem
 
 Past saturation, 36 processes on 3 cores placed [about 500 tasks a second](commit-path.md#past-saturation), with thousands of late answers.
-The goal, at two and four times what they sustain: over 90% of the peak goodput, no violation and no lost lease, in three runs of three. **It is not met.**
+The goal, at two and four times what they sustain: over 90% of the peak goodput, no violation and no lost lease, in three runs of three. The first design missed it, and [changes for the onset](#the-onset) met it.
 
 ## Method
 
@@ -77,3 +77,41 @@ The cost to `herding`, and to a failover at a saturated site, was not measured o
 
 The longest wait was 2,051 ms. A first run of the new build, beside the check of another run, had a send lag of 5.5 s, placed 1,244 a second and left 49,842 answers unknown.
 It and the run with 42 had a change of leader. **A regression is not ruled out, and was not traced.** At 4,000 a second with a killed leader, every request was placed within 654 ms.
+It was [traced later](admission-queue.md#a-standing-queue-in-the-inbox).
+
+## The onset
+
+With 3 cores of its own, the unchanged build placed 1,449 of 1,500 a second and 1,780 of 3,000, with no violation. So four times the sustained rate is 6,000, not 3,000.
+Except in the first row below, two cities ran at a time, each on 3 cores with its driver on 2 more. They started on more cores, and were then confined. The host's other cores were busy.
+
+- **Cold code was a wrong guess.** At 3,000 a second, no node compiled more than 79 methods in the first 1.5 s. The warm-up was not extended.
+- **The sign of shortage came late.** The allowance ends at about 270 ms, but some sites got their whole load for 500 to 900 ms. They had answered without the header, and then stalled.
+- **Wide rounds multiplied the holds.** A late task was typically in its third or fourth round, and two that we traced had nine and ten holds, probably from revised declines.
+
+The changes:
+
+1. A node sets `Edgebid-Busy` when its timers run 1.5 ms late, not 4 ms.
+2. At its limit, the client also waits if the site has answered nothing for 150 ms. Without a sign of shortage it then sends the request after 500 ms, and refuses nothing.
+3. A saturated origin asks one site a round, once a negotiation is 200 ms old and was declined because of holds. Without the 200 ms, the p99 wait of a simulated `herding`
+   of 18 sites, forced to count as saturated, rose from 115 to 170 ms.
+4. The estimate of a handover uses the time until the winning bid, not until the first reply.
+5. The rule against a round after 600 ms is deleted. No run showed a gain from it.
+
+Each row is one run at 6,000 a second. Most change several things, so they suggest each gain and do not isolate it.
+
+| Build | Placed per second | Not started; late or unknown |
+|---|---|---|
+| Unchanged | 1,728 | 38; 0 |
+| A variant of 4, and no snapshots in the warm-up | 1,638 | 2; 172 |
+| That variant, and one site in every round of a saturated origin | 1,764 | 0; 0 |
+| 3 without the 200 ms | 1,776 | 4; 0 |
+| One site in every round, 5, no late pings and no snapshots | 1,741 | 142; 106 |
+| 1, and no snapshots | 1,682 | 20; 316 |
+| 1, 3 without the 200 ms, the variant of 4, and 5 | 1,822 | 2; 0 |
+| The same with the 200 ms; two runs | 1,767; 1,857 | 7; 10, and 0; 0 |
+| All five; [three runs](../docs/performance.md#past-saturation) | 1,879 to 2,014 | 0; 0 |
+
+Late pings stay: without them the median site was throttled from 461 ms, not from about 300 ms. Snapshots in the warm-up stay, since all three runs without them had over 100 unknown answers.
+We did not find why.
+
+The margin at 6,000 is small: the longest wait was 1,613 ms. The cost to `herding` on 360 processes was not measured.
