@@ -83,6 +83,30 @@ Followers now apply entries 1 s late instead of 0.5 s, which was the tail of the
 **What remains** is the largest origins. The leader with 510 requests needs about 0.3 s of processor time and gets a quarter to a half of a core, so
 bids wait in its sockets for up to 300 ms. Small origins finish 100 to 250 ms sooner. Its one young collection took 32 ms, so that is not the cause.
 
+## Paths that only a slow burst takes
+
+With warm caches, `herding` waits two thirds longer than without. We profiled it at full size, on a virtual machine of 32 cores with `--idle-s` 100 or 120.
+Its host took 7 to 28% of the processors' time, so **its waits compare nothing**: 875 and 972 ms before the change, and 811 after it. The counts below hardly depend on that.
+
+The burst took about 19 processor-seconds: event loops 13.0, compilers 2.1, log threads 1.6, API threads 1.3 and the driver 0.9. On 32 cores that alone is 600 ms, and every origin is slow.
+Leaders have three quarters of the loops' share. Of theirs, selection takes 6%, validation 6%, decoding 6% and sending 8%. The cache's planning takes 1%.
+
+The JVMs' logs showed a feedback. Once a burst is slow, followers move their syncs to the log's thread, clients call followers, and origins sample round trips again.
+No warm-up had run those paths, so 211 nodes started a thread and generated a lambda's class in the middle of the burst.
+
+| One run each, all 360 nodes | Classes loaded in the burst | Methods compiled |
+|---|---|---|
+| Before | 571 | 9,653 |
+| Those lambdas removed or shared, the bridge and the metrics exercised, and 48 log writes during the node's construction; with frame pointers and a profiler | 48 | 12,280 |
+| **The log writes after the protocol's warm-up, waiting for the compiler** | 6 | 3,232 |
+
+The first attempt failed because a backlogged compiler raises its thresholds, so the burst's first write triggered the compilations.
+
+**Left.** A full collection arms the entry barrier of every compiled method, and the next call of each disarms it: 3% of the burst. We found no option against that.
+With C1 alone, each capturing lambda is allocated by a native call: 3% of the loops' time.
+
+On 15 hosts of 8 cores the same burst has a [median wait of 175 ms](separate-hosts.md#herding-with-warm-caches), so most of the wait on one host is contention for it.
+
 ## Past saturation
 
 Nine cities of `--shape sustained --sites 12` ran side by side, each on 3 cores, with no idle time and a leader's syncs on their own thread. They shared one disk.

@@ -341,3 +341,18 @@ The driver was not the limit: its host was under half busy, each client thread u
 
 **A host count that is a multiple of three concentrates the leaders.** `cluster init` assigns nodes round robin, and a site's first node leads after a start. So five of the 15 hosts
 had every site's first node and were 82 to 95% busy, while most others were under half.
+
+`cluster init` now rotates each site's voters. The runs above were not repeated.
+
+### Herding with warm caches
+
+The 360 processes of `herding` on 15 hosts of 8 cores, with `--idle-s 120`, TLS on the API, and the driver on its own host. The build was cf40e3b7 with 9ecf39c8 and c4becc56. No run had a violation.
+
+| Placed share | Wait p50; p99, ms | Service gap p99, ms: cameras; chats | Forced cutovers | Clock error, ms |
+|---|---|---|---|---|
+| 100.0% | 175; 467 | 89; 61 | 0 | 4.6 |
+| 99.4% | 165; 832 | 418; 197 | 1 | 8.1 |
+| 99.3% | 179; 518 | 156; 189 | 0 | 4.2 |
+
+In the first run, 128 of the 182 waits over 260 ms were at the origin with 510 requests, and half of the 182 needed a second round. The second run's tail was elsewhere.
+Neither that tail nor the 13 and 21 refusals as `no_capacity` were traced.
