@@ -12,3 +12,18 @@ proves little: the rate of each kind must fall. We therefore ran about 180,000 s
 | Lost state | 66834 | Checker. SIGTERMs had cost the site its quorum, so no second disk could take the last state | An observed quorum outage is a fault, whatever caused it |
 | `refused_offload_moved` | 140474, 213297 | Checker. An automatic move had been prepared before its source restarted | Its commitment counts for as long as it lasts |
 | `task_view` | 120052, 175664 | Checker. The API allows `cancelling` to end as `completed`, but the rule demanded that the needless rerun had started | A reservation of the rerun is enough |
+
+## The release candidate
+
+Commit 379eab59 failed 2 of seeds 1 to 100,000. We suspected the changes to late completions, penalties and snapshots, but both were errors of the checker.
+
+| Kind | Seed | Cause | Change |
+|---|---|---|---|
+| `task_lost` | 95440 | A run with slow stops is checked once before it has settled, and that instant fell into the handover of a return. The source was suspended at 38.849 s, the check ran at 39.429 s, and the target started at 39.660 s. In between, a checkpoint of 1 MiB was sent at its rate limit of 10 Mbit/s | That check accepts the task only if the later record shows an automatic move whose target started within 3 s of the suspension |
+| `move_without_cause` | 58505 | An offload's target machine was drained and undrained before the task started there. The host committed capacity on another machine and released it unused. The checker took the cause of that last commitment for the cause of the move | The commitment under which the task starts decides. The old rule could also hide a wrong cause |
+
+The first change is a new exception. No protocol avoids it: a task with one owner runs nowhere while its last state is in transit, and a policy may
+move it at any time. The checks after settling have no such exception. Omitting `task_lost` from the early check, like `capacity_leak`, would have been
+simpler, but would have given every lost task until the end of settling to restart.
+
+Neither change alters a run's schedule. Both seeds and seeds 1 to 2,000 pass; the 100,000 were not run again.

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** P3: a placement is acknowledged only once the winner has recorded it, and is never lost afterwards. */
 record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** Capacity that became free later than this before the end may not have been negotiated yet. */
-    private static final long MAX_RETRY_US = 3_000_000;
+    static final long MAX_RETRY_US = 3_000_000;
 
     /** An origin prepares a move when its request is 1 s old, by which time it has heard of a stop this early. */
     private static final long MAX_QUICK_STOP_US = 700_000;

@@ -1,5 +1,6 @@
 package io.edgebid.lab.check;
 
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
 import java.util.ArrayList;
@@ -29,16 +30,18 @@ public record Move(
     public static @Nullable Cause findCause(TaskTimeline task, Execution source, Execution target, long clockErrorUs) {
         Reservation admission = null;
         LedgerLine previousEnd = null;
+        boolean hasTargetCommitment = false;
         for (Reservation reservation : task.reservations()) {
             if (!reservation.isHold()
                     && !reservation.isForwarding()
                     && reservation.site().equals(target.site())
                     && reservation.getStartUs() <= target.startUs() + clockErrorUs
-                    // Or it is the capacity to which the host is about to move the task.
+                    // Or it is the capacity of a relocation that is in progress, or that the host abandoned.
                     && (reservation.isOnMachineOf(target)
-                            || reservation.getEndUs() <= target.startUs() + clockErrorUs)) {
+                            || (!hasTargetCommitment && reservation.getEndUs() <= target.startUs() + clockErrorUs))) {
                 admission = Reservation.isReplacedBy(previousEnd, reservation.line()) ? admission : reservation;
                 previousEnd = reservation.endLine();
+                hasTargetCommitment = reservation.getEndUs() > target.startUs() + clockErrorUs;
             }
         }
         if (admission == null) {
@@ -58,5 +61,17 @@ public record Move(
     /** Returns whether a site's policy chose the move, which makes it subject to the cooldown. */
     public boolean isAutomatic() {
         return cause == Cause.WATERMARK || cause == Cause.RETURN || cause == Cause.MAKE_ROOM;
+    }
+
+    /**
+     * Returns whether {@code timeUs} is between the suspension of an automatic move's source and the start of its target,
+     * and these are at most {@link DurabilityCheck#MAX_RETRY_US} apart.
+     */
+    public boolean isAutomaticHandoverAt(long timeUs) {
+        return isAutomatic()
+                && source.stopReason() == Reason.SUSPENDED
+                && source.stopUs() <= timeUs
+                && timeUs < target.startUs()
+                && target.startUs() - source.endUs() <= DurabilityCheck.MAX_RETRY_US;
     }
 }

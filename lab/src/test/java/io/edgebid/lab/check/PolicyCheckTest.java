@@ -106,6 +106,20 @@ class PolicyCheckTest extends CheckerFixture {
         assertBrokenRules(Rule.MOVE_WITHOUT_CAUSE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"OFFLOAD, DRAIN,", "DRAIN, DRAIN, MOVE_WITHOUT_CAUSE", "DRAIN, OFFLOAD, MOVE_WITHOUT_CAUSE"})
+    void abandonedRelocationDoesNotChangeTheCauseOfAMove(Cause moveCause, Cause relocationCause, Rule expectedRule) {
+        record.addPreload("moved", 0, 1000, Reason.SUSPENDED)
+                .addRequest(new Offload(900.0, "moved", ORIGIN), createPlaced(1010, HOST, true))
+                .setCause(moveCause)
+                .addCommitment("moved", HOST, 0, 950, END_MS)
+                .setCause(relocationCause)
+                .addCommitment("moved", HOST, 1, 970, 990)
+                .addExecution("moved", HOST, 0, 1010, END_MS, null, 1011);
+
+        assertBrokenRule(expectedRule);
+    }
+
     @Test
     void onlyASigtermDrainsItsNode() {
         addMovedTask(Cause.DRAIN, HOST, END_MS);

@@ -5,7 +5,10 @@ import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.lab.check.Move;
 import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.check.RunIndex;
+import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.plugin.Baseline;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
@@ -140,10 +143,14 @@ public record RandomRun(
             if (maxStopNanos > QUICK_STOP_NANOS) {
                 // Only a leak cannot be told yet, from the capacity of an automatic move that is still in progress.
                 city.getEvents().advanceTime(2 * maxStopNanos);
-                faults.findViolations(city.createRecord(history, faults.getQuorumOutages())).stream()
+                List<Violation> violations =
+                        faults.findViolations(city.createRecord(history, faults.getQuorumOutages()));
+                List<String> settlingFailures = settling.runUntilSettled(history);
+                violations.stream()
                         .filter(violation -> violation.rule() != Rule.CAPACITY_LEAK)
+                        .filter(violation -> !isExplainedByHandover(violation, city.createRecord(history)))
                         .forEach(violation -> failures.add(violation.toString()));
-                failures.addAll(settling.runUntilSettled(history));
+                failures.addAll(settlingFailures);
             }
             RunRecord record = city.createRecord(history, faults.getQuorumOutages());
             faults.findViolations(record).forEach(violation -> failures.add(violation.toString()));
@@ -182,6 +189,17 @@ public record RandomRun(
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + formatStackTrace(e));
             return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(faults.getHistory()));
         }
+    }
+
+    /** Returns whether {@code laterRecord} shows that a task which {@code violation} reports as lost was in a handover. */
+    static boolean isExplainedByHandover(Violation violation, RunRecord laterRecord) {
+        String taskId = violation.task();
+        if (violation.rule() != Rule.TASK_LOST || taskId == null) {
+            return false;
+        }
+        RunIndex run = new RunIndex(laterRecord);
+        return Move.listMoves(run.getTask(taskId), run.getClockErrorUs()).stream()
+                .anyMatch(move -> move.isAutomaticHandoverAt(violation.timeUs()));
     }
 
     private static void setMaxStopNanos(SimulatedCity city, long maxStopNanos) {

@@ -1,8 +1,16 @@
 package io.edgebid.lab.simulation.random;
 
+import static io.edgebid.lab.record.RecordBuilder.END_MS;
+import static io.edgebid.lab.record.RecordBuilder.HOST;
+import static io.edgebid.lab.record.RecordBuilder.ORIGIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.check.Violation;
+import io.edgebid.lab.record.RecordBuilder;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.LedgerLine.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +18,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomRunTest {
@@ -30,8 +39,8 @@ class RandomRunTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                10_855, 62_788, 80_316, 83_885, 85_891, 86_045, 94_262, 134_675, 139_396, 152_039, 163_172, 173_837,
-                187_891, 210_471, 236_634
+                10_855, 58_505, 62_788, 80_316, 83_885, 85_891, 86_045, 94_262, 95_440, 134_675, 139_396, 152_039,
+                163_172, 173_837, 187_891, 210_471, 236_634
             })
     void rareRunPasses(long seed) {
         assertThat(RandomRun.simulateSeed(seed, _ -> {}).failures()).isEmpty();
@@ -42,6 +51,30 @@ class RandomRunTest {
     @ValueSource(longs = {138_743, 235_672})
     void runThatBrokeAPromisePasses(long seed) {
         assertThat(RandomRun.simulateSeed(seed, _ -> {}).failures()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "RETURN, SUSPENDED, 10811, true",
+        "RETURN, SUSPENDED, 13000, true",
+        "RETURN, SUSPENDED, 13001, false",
+        "RETURN, SUSPENDED, , false",
+        "RETURN, LEASE_EXPIRED, 10811, false",
+        "RECOVERY, SUSPENDED, 10811, false",
+        "RECALL, SUSPENDED, 10811, false"
+    })
+    void onlyAnAutomaticHandoverWithinItsDeadlineExplainsAMissingTask(
+            Cause cause, Reason stopReason, Long startMs, boolean expected) {
+        RecordBuilder record = new RecordBuilder()
+                .addRun("a", HOST, 0, 0, 10_000, stopReason)
+                .setCause(cause)
+                .addCommitment("a", ORIGIN, 0, 5000, END_MS);
+        if (startMs != null) {
+            record.addExecution("a", ORIGIN, 0, startMs, END_MS, null, 2);
+        }
+        Violation violation = new Violation("P3", Rule.TASK_LOST, 10_579_000, HOST, "a", "is not running");
+
+        assertThat(RandomRun.isExplainedByHandover(violation, record.build())).isEqualTo(expected);
     }
 
     @Test
