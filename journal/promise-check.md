@@ -740,5 +740,48 @@ Eight cores of a shared host, one city at a time. Each session ran once on d6fe3
 
 | Finding | State |
 |---|---|
-| 1. A process completes up to 0.11 s early, since its node counts the whole step in which it became ready | Reported. The rule allows a process one step of 0.2 s, and never more than before |
-| 2. The 986 reruns after completion in 6053, 7001 and 7002 followed a lost quorum (982), an isolated machine (3) or a partition (1). The docs named neither of the first two | Reported |
+| 1. A process completes up to 0.11 s early, since its node counts the whole step in which it became ready | Documented. The rule allows a process one step of 0.2 s, and never more than before |
+| 2. The 986 reruns after completion in 6053, 7001 and 7002 followed a lost quorum (982), an isolated machine (3) or a partition (1). The docs named neither of the first two | Documented |
+
+Four more sessions on the way to 379eab59 passed: `policy X` from 0.2.0 (7005), `surge S` with `unstable` (7006), `fleet X` with `shutdown` (7007) and `flood` with `machine` (7008).
+So did seven cases. We stopped `stored_refusals` when the final code arrived.
+
+## Thirteenth check: 379eab59
+
+The same checker, cores and rules. The promises were P1 to P5, the recovery times, and the further ones of `docs/promises.md`. Every session checks P1 to P5, answers, statuses,
+retries and events. Each ran once.
+
+| Seed | Session | Further promises | Faults | Calls | Result |
+|---|---|---|---|---|---|
+| 8001 | `flood` | Overload, priority | 38 | 70,654 | Passed |
+| 8002 | `fleet X` from 0.2.0, no other faults | Upgrades, state | 9 | 6,854 | Passed |
+| 8003 | `fleet S` | Preparation, updates | 32 | 3,003 | Passed |
+| 8004 | `policy` from 0.3.0, `machine` | Upgrades, policies | 33 | 21,005 | Passed |
+| 8005 | `requests X`, `site`, five nodes a site | Lost quorums, processes | 26 | 2,874 | **Failed** `api.duration_not_carried` |
+| 8006 | `surge`, `unstable` | Slow links, reloads | 17 | 9,876 | Passed |
+| 8007 | `policy S`, `shutdown` | Drains, evacuation | 22 | 3,267 | Passed |
+
+`.ci/check-faults black-box` passed a fourth time, in 294 s, and so did `quorum_loss`, `return_to_origin` and `late_completion`. The longest wait was 1,885 ms.
+`tools/stress/overload` had no late or unknown answer, at 4,000 a second with a killed leader and at 9,000, where it refused no urgent request.
+`failing` and the other 21 cases did not run, so the promises on health and on stored refusals were not checked on this commit.
+
+**Seed 8005.** Two tasks worked 2.209 s of 2, and the limit is 2.2. Both work in a forked child, which gets SIGTERM only after its parent's exit. Their nodes' steps were up to
+142 and 261 ms apart: other nodes had just restarted, and our analysis of earlier records shared the cores. It is the ninth check's finding 3, and is open. The rule is unchanged.
+
+**The notes.** Each of the 156 slow recoveries in 8001 and 8003 to 8005 had, at its deadline, no other site under 80% within half its latency limit, or another fault: a partition, or one at its origin or at such a site.
+The 789 reruns after completion followed a failed site, a lost quorum or an isolated machine.
+
+`damage` detected 75 of 76 damages to 8003, but not that of `policy.admission_priority`. Its first site announced no submission that could overtake. On 8006 that damage is detected.
+
+### Changes to `lab/check` and existing tests from d6fe3b71 to 1712ee88
+
+From reading the changes.
+
+| Change | Weaker than needed? |
+|---|---|
+| `mayLearnOfCompletion` ends after 3 s of connection | No, stricter |
+| `preparing` is allowed if a ready source was suspended and resumed before the answer | No. The check took the resumed execution for the source |
+| `task_lost` excuses an automatic handover of at most 3 s, in the check before a run settles | No, needed: a task runs nowhere while its state travels. It is **a new exception**, and the later record must show the start |
+| `findCause` ignores an abandoned relocation | No. The check was wrong |
+| `stopsAskingOnceHalfOfTheTimeForADecisionHasPassed` was deleted with its rule | Slightly. `SaturatedOriginTest` no longer has a bid that misses the decision deadline |
+| `ConstantsTest`, `SiteLogFaultTest`, `LedgerReplicaTest`, `RequestInboxTest` | No: stricter, or the same assertions |
