@@ -102,6 +102,8 @@ No warm-up had run those paths, so 211 nodes started a thread and generated a la
 
 The first attempt failed because a backlogged compiler raises its thresholds, so the burst's first write triggered the compilations.
 
+**The wait gained nothing measurable.** On quiet hosts the p99 was 807 ms before and [788 after](release-0.4.0.md#the-final-code), not alternated. We had expected a fifth.
+
 **Left.** A full collection arms the entry barrier of every compiled method, and the next call of each disarms it: 3% of the burst. We found no option against that.
 With C1 alone, each capturing lambda is allocated by a native call: 3% of the loops' time.
 

@@ -1,7 +1,27 @@
 # The figures of release 0.4.0, run by run
 
 Virtual machines with 32 AMD EPYC cores that ran nothing else, 360 processes. Each pair of commits alternated. No run had a violation or an `unknown` answer.
-The figures are not of one commit: d4386387 has all changes to a run without faults, and the earlier ones lack the [client's throttle](client-throttle.md) or the [fewer probes](commit-path.md).
+The figures are not of one commit: those before d4386387 lack the [client's throttle](client-throttle.md) or the [fewer probes](commit-path.md).
+
+## The final code
+
+379eab59 is the last commit that changes a node or the client. The sections after this one are of earlier commits.
+
+| Milliseconds at p99 | 379eab59 | Alternated with it |
+|---|---|---|
+| `herding`: wait | 461, 494, 449 | 7aebb24: 693, 643, 695 |
+| `herding` with `--idle-s 120`: wait | **788, 782, 792** | e02d7df: 554, 671, 711 |
+| Its gap: cameras; chats | **349, 337, 371**; 48, 45, 79 | |
+| `stadium` with `--idle-s 120`: wait | 119, 119, 119 | e02d7df: 177, 173, 177 |
+| Its gap: cameras; chats | 33, 32, 32; 33, 33, 33 | |
+| Also `--cache-fraction 0`, in `stadium`: wait; camera gap; source release | 165; 36; 9,200 | |
+| The same in `herding` | 653; **287**; 9,244 | |
+
+Every share was 100.0%. In the first row, 101, 14 and 106 answers were `preparing`. The last two rows are single runs with 436 and 485 forced cutovers.
+They ended before the slowest chats were ready, so they give no figure for chats.
+
+Seeds 58505 and 95440 of 1 to 100,000 failed there, both by [errors of the checker](rare-seeds.md). All pass on dae802c6. All 69 seeded bugs are detected on 379eab59.
+A rolling upgrade from 7aebb24 under load (seed 7031) passed the black-box check.
 
 ## Waits, p99 in ms
 
@@ -32,7 +52,7 @@ The fewer probes did not lower the median of `herding`; whether they removed its
 | Wait p99 | 112, 115, 114 | **761, 853, 807** | That of 0.3.0: 121; 564 |
 
 In `herding` all 504 chats are prepared, and a request takes 3.1 messages instead of 2.0. We suspected the cache's planning and its part of each load report.
-A profile of 30 such sites on 8 cores shows neither: it is as flat as without them. Why the wait rises by two thirds is not explained.
+A profile of 30 such sites on 8 cores shows neither: it is as flat as without them. A [profile at full size](commit-path.md#paths-that-only-a-slow-burst-takes) found no single cause either.
 
 ## Other shapes, simulated with `--idle-s=120`, on da02c3df
 
