@@ -135,12 +135,16 @@ public final class Prober {
 
     /** Runs {@code onSample} after the next probe reply, sending a probe unless one is already on its way for that. */
     public void requestSample(Peer peer, Runnable onSample) {
-        if (!sampleListeners.containsKey(peer) || context.getAge(peer.getProbeNanos()) > peers.getReplyTimeout(peer)) {
+        List<Runnable> listeners = sampleListeners.get(peer);
+        if (listeners == null || context.getAge(peer.getProbeNanos()) > peers.getReplyTimeout(peer)) {
             sendSpacedProbe(peer);
         }
-        List<Runnable> listeners = sampleListeners.getOrDefault(peer, new ArrayList<>());
+        // No lambda here or for the reply: both first run in a burst, where linking one stalls the loop.
+        if (listeners == null) {
+            listeners = new ArrayList<>();
+            sampleListeners.put(peer, listeners);
+        }
         listeners.add(onSample);
-        sampleListeners.put(peer, listeners);
     }
 
     public void handleProbeReply(Peer peer, Probe reply) {
