@@ -65,9 +65,12 @@ final class Declarations {
                         && new Interval(reservation.getStartUs(), reservation.getEndUs()).contains(timeUs))
                 .map(Reservation::line)
                 .toList();
-        if (sumSlots(lines.stream()) > machine.acceleratorSlots()) {
-            return true;
-        }
+        return sumSlots(lines.stream()) > machine.acceleratorSlots()
+                || isOnOvercommittedDevice(execution, machine, lines)
+                || lacksRoomOnChangedDevices(execution, machine, lines);
+    }
+
+    private static boolean isOnOvercommittedDevice(Execution execution, Machine machine, List<LedgerLine> lines) {
         for (Device device : machine.listDevices()) {
             List<LedgerLine> users = lines.stream()
                     .filter(line -> line.listDevices().equals(List.of(device.id())))
@@ -77,7 +80,11 @@ final class Declarations {
                 return true;
             }
         }
-        // A task that started under another list of devices may be on any of them.
+        return false;
+    }
+
+    /** A task that started under another list of devices may be on any of them. */
+    private boolean lacksRoomOnChangedDevices(Execution execution, Machine machine, List<LedgerLine> lines) {
         List<String> deviceIds = machine.listDevices().stream().map(Device::id).toList();
         List<LedgerLine> others = lines.stream()
                 .filter(line -> !line.task().equals(execution.task()))

@@ -44,7 +44,7 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         if (!FileTrees.isMissingOrEmpty(root)) {
             throw new IllegalArgumentException(root + " must be a new or empty directory");
         }
-        List<NodeId> nodes = spec.directory().listNodes();
+        List<NodeId> nodes = orderNodes(spec.directory());
         int portCount = Math.ceilDiv(nodes.size(), hosts.size()) * NodeAddress.PORTS_PER_NODE;
         if (firstPort + portCount - 1 > lastPort) {
             throw new IllegalArgumentException(
@@ -52,22 +52,21 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         }
         Map<NodeId, NodeAddress> addresses = new HashMap<>();
         Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        List<NodeId> ordered = orderNodes(spec.directory());
-        for (int index = 0; index < ordered.size(); index++) {
+        for (int index = 0; index < nodes.size(); index++) {
             String host = hosts.get(index % hosts.size());
             int port = firstPort + index / hosts.size() * NodeAddress.PORTS_PER_NODE;
             addresses.put(
-                    ordered.get(index),
+                    nodes.get(index),
                     NodeAddress.ofConsecutivePorts(
                             host, listenHost == null ? spec.getListenHost(host) : listenHost, port));
-            nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(ordered.get(index));
+            nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(nodes.get(index));
         }
         ClusterGenerator generator = new ClusterGenerator(spec, addresses, TokenFile.generateToken());
         for (Map.Entry<String, List<NodeId>> host : nodesByHost.entrySet()) {
             generator.writeHost(ClusterDirectory.create(root.resolve("hosts", host.getKey())), host.getValue());
         }
         generator.writeClientFiles(new ClusterDirectory(root));
-        generator.createManifest(nodes).write(root);
+        generator.createManifest(spec.directory().listNodes()).write(root);
     }
 
     /** A site's first node leads at the start. Unrotated, those would share a third of the hosts if three divides their count. */
