@@ -5,7 +5,7 @@ The figures are not of one commit: those before d4386387 lack the [client's thro
 
 ## The final code
 
-379eab59 is the last commit that changes a node or the client. The sections after this one are of earlier commits.
+379eab59 is the last commit that changes the behavior of a node or the client. The sections after this one are of earlier commits.
 
 | Milliseconds at p99 | 379eab59 | Alternated with it |
 |---|---|---|
@@ -19,6 +19,9 @@ The figures are not of one commit: those before d4386387 lack the [client's thro
 
 Every share was 100.0%. In the first row, 101, 14 and 106 answers were `preparing`. The last two rows are single runs with 436 and 485 forced cutovers.
 They ended before the slowest chats were ready, so they give no figure for chats.
+
+One run of `stadium-machine-faults` on 7fa78415 placed all 3,000 with a p99 of **311 ms**, a longest wait of 561 ms and no violation. Earlier medians were 247 and 250 ms.
+The client has since [waited at a stalled site](client-throttle.md); one run cannot say whether that is the cause.
 
 Seeds 58505 and 95440 of 1 to 100,000 failed there, both by [errors of the checker](rare-seeds.md). All pass on dae802c6. All 69 seeded bugs are detected on 379eab59.
 A rolling upgrade from 7aebb24 under load (seed 7031) passed the black-box check.
