@@ -26,5 +26,8 @@ public final class Formats {
     /** Added cutovers, the model cache, committees and origin leases. */
     public static final int RELEASE_0_4 = 4;
 
+    /** The current format. */
+    public static final int RELEASE_0_5 = 5;
+
     private Formats() {}
 }
