@@ -130,6 +130,13 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
+    <!-- @ExpectedToFail marks the test of a known issue, and fails once that test passes. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
