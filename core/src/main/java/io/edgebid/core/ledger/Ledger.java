@@ -11,6 +11,7 @@ import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
+import io.edgebid.core.proto.ProcessNodes;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -63,6 +64,7 @@ public final class Ledger {
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
+    private ProcessNodes processNodes = ProcessNodes.getDefaultInstance();
     private int formatVersion;
     private long term;
     private long minimumTerm;
@@ -164,6 +166,7 @@ public final class Ledger {
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
             case PUT_COMMITTEE_STATE -> committeeState = record.getPutCommitteeState();
+            case PUT_PROCESS_NODES -> processNodes = record.getPutProcessNodes();
             case PUT_MINIMUM_TERM -> minimumTerm = record.getPutMinimumTerm();
             case PUT_DEPARTURE ->
                 departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
@@ -249,6 +252,10 @@ public final class Ledger {
         return List.copyOf(departuresByHoldId.values());
     }
 
+    public List<Integer> listProcessNodes() {
+        return processNodes.getNodesList();
+    }
+
     public @Nullable WorkerRecord findWorker(int node) {
         return workers.get(node);
     }
@@ -319,6 +326,9 @@ public final class Ledger {
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutDeparture(row)));
         if (committeeState.hasCurrent()) {
             untimed.accept(LedgerRecord.newBuilder().setPutCommitteeState(committeeState));
+        }
+        if (processNodes.getNodesCount() > 0) {
+            untimed.accept(LedgerRecord.newBuilder().setPutProcessNodes(processNodes));
         }
         workers.values().forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWorker(row)));
         grantedGenerations
