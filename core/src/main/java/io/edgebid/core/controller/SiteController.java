@@ -312,7 +312,7 @@ public final class SiteController {
             case CLAIM_QUOTES -> components.claimSender.handleQuotes(site, message.getClaimQuotes());
             case FAILURE_REPORT -> components.quarantines.handleReport(message.getFailureReport());
             case DRAIN -> components.departures.handleMessage(site, message.getDrain());
-            case BODY_NOT_SET -> {}
+            case RELAYED_STATUS, BODY_NOT_SET -> {}
         }
     }
 

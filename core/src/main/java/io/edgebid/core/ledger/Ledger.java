@@ -173,7 +173,11 @@ public final class Ledger {
             case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
-            case CHANGE_NOT_SET ->
+            case PUT_LATE_RESULT,
+                    REMOVE_LATE_RESULT_EXECUTION_ID,
+                    PUT_RECONCILED_GROUP_EPOCH,
+                    PUT_WITNESSED_LEASE,
+                    CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
     }

@@ -133,7 +133,14 @@ public final class EnvelopeRouter {
                 }
                 case PROBE_REPLY -> reportRequired |= message.getProbeReply().getReportRequested();
                 case CLAIM_QUOTES -> reportRequired = true;
-                case LEASE_GRANT, MOVE_NOTICE, WITNESS_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, BODY_NOT_SET -> {}
+                case LEASE_GRANT,
+                        MOVE_NOTICE,
+                        WITNESS_REPLY,
+                        FAILURE_REPORT,
+                        DRAIN,
+                        CLAIMS,
+                        RELAYED_STATUS,
+                        BODY_NOT_SET -> {}
             }
         }
         if (reportRequired) {

@@ -203,7 +203,12 @@ public final class SiteLog implements ReplicatedLog {
             switch (status.getRequest()) {
                 case ACCEPT_FENCE -> recovery.handleFence(status.getFence());
                 case FORCE_RECOVERY -> recovery.permitForcedRecovery();
-                case NONE, PROBE, UNRECOGNIZED -> {}
+                case NONE,
+                        PROBE,
+                        RECORD_FINAL_POSITION,
+                        REPORT_UNREACHABLE_LEADER,
+                        TRANSFER_LEADERSHIP,
+                        UNRECOGNIZED -> {}
             }
             recovery.advanceRecovery();
             findReplacement().ifPresent(VoterReplacement::advanceReplacement);
