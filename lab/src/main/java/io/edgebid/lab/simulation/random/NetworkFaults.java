@@ -252,6 +252,7 @@ final class NetworkFaults implements SimulationListener {
                     MOVE_NOTICE,
                     EVICTION_REFUSAL,
                     RELAYED_RELEASE,
+                    RELAYED_STATUS,
                     FAILURE_REPORT,
                     DRAIN -> true;
             case PROBE,
