@@ -267,6 +267,12 @@ public final class ExecutionSupervisor {
         return executions.isSuspending(reservation) || relocations.isStopping(reservation);
     }
 
+    /** Returns whether the task's worker last reported it as ready. */
+    public boolean isReady(Reservation reservation) {
+        ExecutionProgress progress = executions.findProgress(reservation);
+        return progress != null && progress.status().getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
+    }
+
     /** Lists the tasks that are stopping because their origins move them. */
     public List<Reservation> listSuspending() {
         return executions.listSuspendingIds().stream()
