@@ -178,6 +178,13 @@ final class RequestHandler {
                         .filter(field -> !current.getField(field).equals(next.getField(field)))
                         .forEach(field -> diff.addFields(field.getName()));
             }
+            String error = diff.getExists() && diff.getFieldsCount() == 0
+                    ? null
+                    : RequestValidation.findPutError(
+                            context, SubmitTask.newBuilder().setSpec(spec).build(), task);
+            if (error != null) {
+                return createInvalidReply("task " + spec.getId() + ": " + error);
+            }
         }
         return ClientReply.newBuilder().setDiffs(diffs).build();
     }

@@ -223,6 +223,23 @@ class UpdateTest extends AbstractProtocolTest {
     }
 
     @Test
+    void diffRejectsWhatPutRejects() {
+        for (TaskSpec.Builder spec : List.of(
+                createTask(TASK).setForwardingMbps(5),
+                createTask(TASK).addAllowedDistricts("absent"),
+                createTask("new").addAllowedDistricts("absent"))) {
+            ClientReply diff = city.awaitReply(city.startRequest(
+                    ORIGIN,
+                    ClientRequest.newBuilder()
+                            .setDiffTasks(TaskSpecs.newBuilder().addTasks(spec))));
+
+            assertThat(diff.getError().getDetail())
+                    .isEqualTo("task " + spec.getId() + ": "
+                            + city.awaitReply(startPut(spec)).getError().getDetail());
+        }
+    }
+
+    @Test
     void forwardingUplinkCannotChange() {
         assertThat(city.awaitReply(startPut(createTask(TASK).setForwardingMbps(5)))
                         .getError()
