@@ -28,6 +28,8 @@ public record NodeHealth(
         CERTIFICATE_EXPIRED,
         /** This node cannot apply the site's log, so it neither votes nor leads. */
         WITHDRAWN,
+        /** The site was restored or recovered, and waits until the executions that it has forgotten have stopped. */
+        RECONCILING,
         /** A reason of a later release. */
         @JsonEnumDefaultValue
         UNRECOGNIZED

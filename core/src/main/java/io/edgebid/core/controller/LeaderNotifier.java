@@ -22,6 +22,7 @@ final class LeaderNotifier {
     private List<Integer> summarizedVoters = List.of();
     private long summaryNanos = Timing.NEVER;
     private boolean ready;
+    private boolean reconciling;
 
     LeaderNotifier(LeaderContext context, Components components, boolean ready) {
         this.context = context;
@@ -37,11 +38,14 @@ final class LeaderNotifier {
                 !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > silentPeerTimeout);
         ready |= becameReady;
         boolean summaryDue = becameReady
+                || reconciling != context.isReconciling()
                 || context.getAge(summaryNanos) >= Prober.WATCHED_INTERVAL
                 || !voters.equals(summarizedVoters);
+        reconciling = context.isReconciling();
         LeaderNotice notice = LeaderNotice.newBuilder()
                 .setTerm(context.getLedger().getTerm())
                 .setReady(ready)
+                .setReconciling(context.isReconciling())
                 .setWorkerStopping(components.workers.isAnyStopping())
                 .build();
         LeaderNotice voterNotice = notice;

@@ -52,6 +52,7 @@ public final class LeaderContext {
     private long totalSyncNanos;
     private long nextCommitNanos = Timing.NEVER;
     private long lastId;
+    private boolean reconciling;
 
     public LeaderContext(
             NodeId node, Directory directory, Ledger committedLedger, RandomGenerator random, long nowNanos) {
@@ -112,6 +113,15 @@ public final class LeaderContext {
     /** Returns how much of the time since {@code timeNanos} this leader was running, and so able to receive. */
     public long getObservedAge(long timeNanos) {
         return nowNanos - Math.max(timeNanos, runningSinceNanos);
+    }
+
+    /** Returns whether executions that the ledger has lost may still run. No task of this site may start anywhere meanwhile. */
+    public boolean isReconciling() {
+        return reconciling;
+    }
+
+    public void setReconciling(boolean reconciling) {
+        this.reconciling = reconciling;
     }
 
     /** Returns an id above every id that any leader of this site has generated. */

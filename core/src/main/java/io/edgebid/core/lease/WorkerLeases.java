@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkerLeases {
     /** New tasks avoid a worker that has missed two heartbeats, or left an instruction unanswered for as long as one. */
-    static final long REPORT_TIMEOUT = 2 * Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT;
+    public static final long REPORT_TIMEOUT = 2 * Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT;
 
     /** How long a live worker may take to notice a new leader. */
     private static final long FIRST_REPORT_TIMEOUT = Timing.fromMillis(150);

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /**
  * Everything outside a node's logic: real in a process, virtual in the simulator.
  *
- * @param wallClock labels events, and affects no decision
+ * @param wallClock labels events, and starts the history of a site that has lost entries
  * @param random differs between process lifetimes, since incarnation ids come from it
  * @param fatalErrorHandler stops the node at once; nothing is sent or acknowledged after it
  * @param recoverableErrorHandler gets each invalid frame and each exception that ended a term, at any rate
@@ -35,6 +35,10 @@ public record Platform(
                 random,
                 fatalErrorHandler,
                 fatalErrorHandler::accept);
+    }
+
+    public Platform withWallClock(InstantSource clock) {
+        return new Platform(loop, network, disk, clock, random, fatalErrorHandler, recoverableErrorHandler);
     }
 
     public Platform withRecoverableErrorHandler(Consumer<RuntimeException> handler) {

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * commit point.
  */
 final class LogStore {
-    private static final String LOG_FILE = "log";
-    private static final String GROUP_FILE = "group";
+    static final String LOG_FILE = "log";
+    static final String GROUP_FILE = "group";
     private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
     /** On a busy host, the wake-ups of another thread would delay a sync about this long. */

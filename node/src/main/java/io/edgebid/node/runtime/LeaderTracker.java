@@ -37,6 +37,10 @@ final class LeaderTracker {
         return latestNotice.getReady();
     }
 
+    boolean isReconciling() {
+        return latestNotice.getReconciling();
+    }
+
     /** Returns the last notice with peer summaries, from which a new leader starts. */
     LeaderNotice getLatestSummary() {
         return latestSummary;

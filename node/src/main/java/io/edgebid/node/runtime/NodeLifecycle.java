@@ -50,6 +50,9 @@ final class NodeLifecycle {
         if (!worker.hasLease(loop.nanoTime())) {
             return leaders.getLeader() == null ? Reason.NO_LEADER : Reason.NO_WORKER_LEASE;
         }
+        if (leaders.isReconciling()) {
+            return Reason.RECONCILING;
+        }
         if (!leaders.isLeaderReady()) {
             return Reason.MEASURING_PEERS;
         }
