@@ -127,12 +127,9 @@ public final class Ledger {
         groupEpoch = newGroupEpoch;
     }
 
-    /** Applies a record of unknown age: a hold or a cutover counts as overdue, and a retention period starts again. */
+    /** Applies a record of unknown age: a hold counts as overdue, and a cutover timeout or a retention period starts again. */
     public void applyRecovered(LedgerRecord record, long nowNanos) {
         apply(record, record.hasPutReservation() ? Timing.NEVER : nowNanos);
-        if (record.getPutTask().hasCutoverDeadline()) {
-            tasks.expireCutover(record.getPutTask().getSpec().getId());
-        }
     }
 
     public void apply(LedgerRecord record, long timeNanos) {

@@ -98,6 +98,10 @@ public final class TaskTable {
         return byHost.containsGroup(host);
     }
 
+    public boolean hasWinnersAt(String site) {
+        return byWinner.containsGroup(site);
+    }
+
     public List<TaskRecord> listPlacedAt(String host) {
         return byHost.listRows(host);
     }
@@ -176,11 +180,6 @@ public final class TaskTable {
 
     void raiseMinimumEpoch(long epoch) {
         minimumEpoch = Math.max(minimumEpoch, epoch);
-    }
-
-    /** Treats the deadline as passed, for a record of unknown age. */
-    void expireCutover(String taskId) {
-        cutoverNanos.remove(taskId);
     }
 
     void put(TaskRecord task, long timeNanos) {

@@ -91,6 +91,11 @@ final class HostInstructor {
         return context.isLocal(site) ? 0 : peers.getPeer(site).getRtt().getMedianNanos();
     }
 
+    /** Returns a value that the mean round trip is very unlikely to be under. */
+    long getMinRttNanos(String site) {
+        return context.isLocal(site) ? 0 : peers.getPeer(site).getRtt().getLowerBoundNanos();
+    }
+
     /** Returns whether the site, which may be this one, understands the messages of a format. */
     boolean hasFormat(String site, int formatVersion) {
         return context.isLocal(site) || peers.getPeer(site).hasFormat(formatVersion);

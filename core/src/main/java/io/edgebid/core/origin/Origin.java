@@ -14,6 +14,7 @@ import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import java.util.HashMap;
@@ -122,13 +123,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         boolean current = status.getEpoch() == task.getEpoch() && !TaskTable.hasEnded(task);
         switch (status.getPhase()) {
             case PLACEMENT_PHASE_GONE -> handleGone(task);
-            case PLACEMENT_PHASE_COMPLETED -> {
-                // If the report of its start was lost, an open request is answered from this one.
-                Placement.Builder completed = task.getPlacement().toBuilder()
-                        .setMachine(status.getMachine())
-                        .setFencingToken(status.getFencingToken());
-                end(task.toBuilder().setPlacement(completed).build(), TaskState.TASK_STATE_COMPLETED);
-            }
+            case PLACEMENT_PHASE_COMPLETED -> handleCompletion(task, status);
             case PLACEMENT_PHASE_RETURNED -> takeBack(task, status);
             case PLACEMENT_PHASE_SUSPENDED -> {
                 if (current && leases.isRevoked(site)) {
@@ -380,6 +375,21 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         writer.saveTask(changed);
     }
 
+    /** A completion ends one version of a task. An acknowledged later one continues from its checkpoint. */
+    private void handleCompletion(TaskRecord task, PlacementStatus status) {
+        // The answer to an open request replaces the move that is owed.
+        TaskSpec declared = task.hasRequest() ? task.getSpec() : Placements.getDeclaredSpec(task);
+        if (!declared.equals(task.getSpec()) && status.getCheckpoint().getElapsedMs() < declared.getDurationMs()) {
+            takeBack(task, status);
+            return;
+        }
+        // If the report of its start was lost, an open request is answered from this one.
+        Placement.Builder completed = task.getPlacement().toBuilder()
+                .setMachine(status.getMachine())
+                .setFencingToken(status.getFencingToken());
+        end(task.toBuilder().setSpec(declared).setPlacement(completed).build(), TaskState.TASK_STATE_COMPLETED);
+    }
+
     private void handleObsoleteStatus(@Nullable TaskRecord task, String site, PlacementStatus status) {
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE
                 || (task != null && Placements.matches(task.getSource(), site, status.getAttempt()))) {
@@ -388,7 +398,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         // A host that was cut off may have completed the task before its lease ended.
         if (task != null
                 && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
-                && status.getEpoch() >= task.getFirstEpoch()) {
+                && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch())
+                && !Placements.isOwedNewSpec(task)) {
             end(
                     writer.answerPlaced(task.toBuilder(), Start.FAULT)
                             .setCompletedElsewhere(true)

@@ -37,6 +37,11 @@ public final class Placements {
         return task.getOwedMove().hasSpec() ? task.getOwedMove().getSpec() : task.getSpec();
     }
 
+    /** Returns whether the task is owed an update to another spec. */
+    static boolean isOwedNewSpec(TaskRecordOrBuilder task) {
+        return task.getOwedMove().hasSpec() && !task.getOwedMove().getSpec().equals(task.getSpec());
+    }
+
     /** Returns the spec under which the task runs at {@code winner}. */
     static TaskSpec getSpecAt(TaskRecordOrBuilder task, Placement winner) {
         return winner.hasSpec() ? winner.getSpec() : task.getSpec();

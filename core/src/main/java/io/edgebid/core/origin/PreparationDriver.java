@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.CatchUp;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.proto.Attempt;
@@ -30,6 +31,12 @@ public final class PreparationDriver {
     /** The source forgets a move after {@link Timing#READINESS_TIMEOUT}, so it tolerates two lost notices. */
     private static final long NOTICE_INTERVAL = Timing.READINESS_TIMEOUT / 4;
 
+    /** A replica that restarts counts a stored timeout from then, so it overestimates the time left by at most this. */
+    private static final long DEADLINE_SAVE_INTERVAL = Timing.fromMillis(2000);
+
+    /** Covers the age of the running time in a status, a tick, and the suspend's way to the worker. */
+    private static final long COMPLETION_MARGIN = Timing.fromMillis(1000);
+
     /** The progress of one winner. */
     private static final class Transfer {
         final long attemptId;
@@ -43,6 +50,8 @@ public final class PreparationDriver {
         long prepareDueNanos;
         long requestDueNanos;
         long noticeDueNanos = Timing.NEVER;
+        /** When the source reaches a duration that the winner's spec extends. */
+        long completionNanos = Long.MAX_VALUE;
 
         Transfer(long attemptId) {
             this.attemptId = attemptId;
@@ -135,6 +144,12 @@ public final class PreparationDriver {
             return;
         }
         Transfer transfer = getTransfer(task);
+        if (extendsDuration(task)) {
+            // A completion would drop a final state that is a blob.
+            long remainingNanos = Timing.fromMillis((double) task.getSpec().getDurationMs()
+                    - status.getCheckpoint().getElapsedMs());
+            transfer.completionNanos = context.getNowNanos() + Math.min(remainingNanos, 2 * Cutovers.MAX_PREPARATION);
+        }
         if (!stale && !status.getProgressUnknown() && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY) {
             // The source produces no results, so waiting would spare none.
             preparations.startCutover(task, /* forced= */ false);
@@ -150,11 +165,23 @@ public final class PreparationDriver {
 
     private void reviewTask(TaskRecord task) {
         long nowNanos = context.getNowNanos();
+        if (preparations.isBeyondLatencyLimit(task)) {
+            preparations.abortPreparation(task, AbortCause.LATENCY_LIMIT);
+            return;
+        }
         if (nowNanos >= tasks.getCutoverNanos(task)) {
             preparations.startCutover(task, /* forced= */ true);
             return;
         }
         Transfer transfer = getTransfer(task);
+        if (nowNanos >= transfer.completionNanos - COMPLETION_MARGIN) {
+            preparations.startCutover(task, /* forced= */ true);
+            return;
+        }
+        long cutoverNanos = tasks.getCutoverNanos(task);
+        if (task.getCutoverDeadline().getTimeoutNanos() - (cutoverNanos - nowNanos) >= DEADLINE_SAVE_INTERVAL) {
+            preparations.saveDeadline(task.toBuilder(), cutoverNanos);
+        }
         if (nowNanos >= transfer.prepareDueNanos) {
             sendPrepare(task, transfer);
         }
@@ -181,6 +208,10 @@ public final class PreparationDriver {
                     winner.getCommitted()
                             ? stored
                             : stored.toBuilder().clearBlob().build());
+            if (extendsDuration(task)) {
+                // The reply has the running time, which a task at its origin does not report by itself.
+                sendCheckpointRequest(task, context.generateId());
+            }
         }
         return transfer;
     }
@@ -211,14 +242,18 @@ public final class PreparationDriver {
     }
 
     private void sendCheckpointRequest(TaskRecord task, Transfer transfer) {
-        String source = task.getPlacement().getSite();
-        transfer.requestDueNanos = context.getNowNanos() + hosts.getResendDelay(source);
+        transfer.requestDueNanos =
+                context.getNowNanos() + hosts.getResendDelay(task.getPlacement().getSite());
+        sendCheckpointRequest(task, transfer.requestId);
+    }
+
+    private void sendCheckpointRequest(TaskRecord task, long requestId) {
         context.send(
-                source,
+                task.getPlacement().getSite(),
                 SiteMessage.newBuilder()
                         .setCheckpointRequest(CheckpointRequest.newBuilder()
                                 .setAttempt(toSourceAttempt(task))
-                                .setId(transfer.requestId)));
+                                .setId(requestId)));
     }
 
     private void sendNotice(TaskRecord task, Transfer transfer) {
@@ -234,6 +269,11 @@ public final class PreparationDriver {
     private @Nullable TaskRecord findPreparing(String taskId) {
         TaskRecord task = tasks.findById(taskId);
         return task != null && MoveState.of(task) instanceof Preparing ? task : null;
+    }
+
+    private static boolean extendsDuration(TaskRecord task) {
+        return task.getPreparation().getWinner().getSpec().getDurationMs()
+                > task.getSpec().getDurationMs();
     }
 
     private static Attempt toSourceAttempt(TaskRecord task) {

@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.proto.CutoverDeadline;
 import io.edgebid.core.proto.OpenRequest;
@@ -11,6 +12,7 @@ import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Preparation;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskRecordOrBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,11 +192,21 @@ final class Preparations {
         return request == null ? preparation : preparation.setRequest(request);
     }
 
+    /** Uses the bound by which a placed task is moved away, so that jitter drops no winner. */
+    boolean isBeyondLatencyLimit(TaskRecordOrBuilder task) {
+        Placement winner = task.getPreparation().getWinner();
+        return Timing.toMillis(hosts.getMinRttNanos(winner.getSite()))
+                > Placements.getSpecAt(task, winner).getLatencyLimitMs();
+    }
+
     /** Returns why the winner cannot take the task, or null if it can. */
     private @Nullable AbortCause findAbortCause(TaskRecord.Builder task) {
         Placement winner = task.getPreparation().getWinner();
         if (leases.isRevoked(winner.getSite())) {
             return AbortCause.WINNER_UNREACHABLE;
+        }
+        if (isBeyondLatencyLimit(task)) {
+            return AbortCause.LATENCY_LIMIT;
         }
         if (!hosts.acceptsCheckpoint(winner.getSite(), task.getCheckpoint())) {
             return AbortCause.CHECKPOINT_TOO_LARGE;

@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
@@ -43,6 +44,10 @@ final class TaskWriter {
         TaskRecord previous =
                 context.getLedger().getTasks().findById(task.getSpec().getId());
         if (previous != null && previous.getFirstEpoch() == task.getFirstEpoch()) {
+            if (!previous.getSpec().equals(task.getSpec())
+                    && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+                task = builder.setSpecEpoch(previous.getEpoch() + 1).build();
+            }
             events.recordUpdate(previous, task);
         }
         context.write(LedgerRecord.newBuilder().setPutTask(task));

@@ -1,6 +1,7 @@
 package io.edgebid.core.peer;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ModelCount;
@@ -207,7 +208,8 @@ public final class Prober {
     }
 
     private boolean isWatched(Peer peer) {
-        return neighbors.contains(peer) || context.getLedger().getTasks().hasTasksAt(peer.getId());
+        TaskTable tasks = context.getLedger().getTasks();
+        return neighbors.contains(peer) || tasks.hasTasksAt(peer.getId()) || tasks.hasWinnersAt(peer.getId());
     }
 
     /** Probes every candidate in turn, at most as often as all neighbors together, however many there are. */

@@ -1,0 +1,97 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.EventKind;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Rule;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The completion of one version of a task does not end an acknowledged later one. */
+class UpdateCompletionTest extends AbstractUpdateTest {
+    private static final int OLD_DURATION_MS = 6000;
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void extendedTaskIsCutOverWithItsStateBeforeItsOldDurationEnds(String site) {
+        startReadyTaskAt(site, createTask(TASK).setDurationMs(OLD_DURATION_MS));
+        stallPreparations(8000);
+
+        assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
+        city.advanceMillis(15_000);
+
+        assertRunningNewVersion();
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void updateWithoutAWinnerContinuesFromTheCompletedVersion() {
+        stateSize = 100;
+        startReadyTaskAt(ORIGIN, createTask(TASK).setDurationMs(OLD_DURATION_MS).setAcceleratorSlots(2));
+        city.partitionSites(SPARE);
+        stallPreparations(8000);
+        assertThat(putTask(createTask(TASK)).getPreparing()).isTrue();
+        city.partitionSites(HOST);
+
+        city.advanceMillis(15_000);
+
+        assertRunningNewVersion();
+        assertNoStateLost(TASK);
+        assertThat(listEventKinds(TASK)).doesNotContain(EventKind.EVENT_KIND_COMPLETED);
+    }
+
+    @Test
+    void updateThatLeavesNoRunningTimeCompletesWithTheOldVersion() {
+        startReadyTaskAt(ORIGIN, createTask(TASK).setDurationMs(OLD_DURATION_MS));
+        stallPreparations(20_000);
+
+        putTask(createTask(TASK).setDurationMs(OLD_DURATION_MS).setModel("other"));
+        city.advanceMillis(8000);
+
+        assertThat(getTask().getState()).isEqualTo(TaskState.TASK_STATE_COMPLETED);
+        assertThat(getTask().getSpec().getModel()).isEqualTo("other");
+        assertThat(city.listExecutions(TASK)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4000})
+    void lateCompletionOfAnEarlierVersionIsIgnored(int preparationStallMillis) {
+        startReadyTaskAt(HOST, createTask(TASK).setDurationMs(OLD_DURATION_MS));
+        city.advanceMillis(OLD_DURATION_MS - 2000);
+        city.partitionSites(HOST);
+        city.runUntil(() -> states.listExecutions(TASK).size() == 2, 15_000);
+        awaitReady(TASK);
+        stallPreparations(preparationStallMillis);
+        assertThat(putTask(createTask(TASK).setModel("other")).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        city.advanceMillis(preparationStallMillis == 0 ? 3000 : 0);
+
+        city.healCuts();
+        city.advanceMillis(10_000);
+
+        assertRunningNewVersion();
+    }
+
+    /** The checker knows no versions, so it takes the new one for a rerun. */
+    @Override
+    @AfterEach
+    void checkPromises() {
+        assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
+                .filteredOn(violation -> violation.rule().isSafety())
+                .allMatch(violation -> violation.rule() == Rule.RUN_AFTER_COMPLETION);
+    }
+
+    private void assertRunningNewVersion() {
+        TaskView task = getTask();
+        assertThat(task.getState()).isEqualTo(TaskState.TASK_STATE_RUNNING);
+        assertThat(task.getSpec().getDurationMs()).isEqualTo(createTask(TASK).getDurationMs());
+        assertThat(city.listRunningSites(TASK)).containsExactly(task.getSite());
+    }
+}
