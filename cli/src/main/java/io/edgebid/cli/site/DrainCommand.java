@@ -37,7 +37,7 @@ public final class DrainCommand extends IdempotentCommand {
             names = "--timeout-s",
             paramLabel = "SECONDS",
             description = "If tasks remain after this long, list them and exit with 3. Default: " + STALL_TIMEOUT_S
-                    + " s after a task last left or was loading.")
+                    + " s in all during which every remaining task is blocked, since a task last left.")
     private @Nullable Integer timeoutS;
 
     @Option(names = "--detach", description = "Start the drain and exit without waiting.")
@@ -51,19 +51,22 @@ public final class DrainCommand extends IdempotentCommand {
         SiteClient site = connectToSite(transport);
         DrainStatus status = site.setDraining(machine, true, idempotencyKey).join();
         long timeoutNanos = Duration.ofSeconds(detach ? 0 : waitS).toNanos();
-        long startNanos = System.nanoTime();
+        long waitedNanos = 0;
         int lowestTaskCount = status.remainingTaskCount();
         String printedProgress = "";
-        while (status.draining() && status.remainingTaskCount() > 0 && System.nanoTime() - startNanos < timeoutNanos) {
+        while (status.draining() && status.remainingTaskCount() > 0 && waitedNanos < timeoutNanos) {
             if (!formatProgress(status).equals(printedProgress)) {
                 printedProgress = formatProgress(status);
                 printDiagnostic(printedProgress);
             }
+            long pollNanos = System.nanoTime();
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             status = site.getDrain(machine).join();
-            if (timeoutS == null && isProgressing(status, lowestTaskCount)) {
-                lowestTaskCount = Math.min(lowestTaskCount, status.remainingTaskCount());
-                startNanos = System.nanoTime();
+            if (timeoutS == null && status.remainingTaskCount() < lowestTaskCount) {
+                lowestTaskCount = status.remainingTaskCount();
+                waitedNanos = 0;
+            } else if (timeoutS != null || !isProgressing(status)) {
+                waitedNanos += System.nanoTime() - pollNanos;
             }
         }
         printResult(status, DrainCommand::formatStatus);
@@ -72,9 +75,9 @@ public final class DrainCommand extends IdempotentCommand {
                 : ExitCodes.REFUSED;
     }
 
-    /** A model may load for minutes, and the site itself limits how long it waits for one. */
-    static boolean isProgressing(DrainStatus status, int lowestTaskCount) {
-        return status.remainingTaskCount() < lowestTaskCount || status.loadingTaskCount() > 0;
+    /** A model may load for minutes, before its task leaves or after. The site lists a task that is overdue as blocked. */
+    static boolean isProgressing(DrainStatus status) {
+        return status.blockedTaskCount() < status.remainingTaskCount();
     }
 
     static String formatProgress(DrainStatus status) {

@@ -9,10 +9,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DrainCommandTest {
     @ParameterizedTest
-    @CsvSource({"2, 0, true", "3, 1, true", "3, 0, false"})
-    void defaultTimeoutRestartsWhileTasksLeaveOrLoad(int remainingCount, int loadingCount, boolean expected) {
-        DrainStatus status = new DrainStatus(true, remainingCount, loadingCount, 0, List.of());
+    @CsvSource({"3, 0, 0, true", "3, 1, 2, true", "3, 0, 3, false", "3, 1, 3, false"})
+    void defaultTimeoutRunsOnlyWhileEveryRemainingTaskIsBlocked(
+            int remainingCount, int loadingCount, int blockedCount, boolean expected) {
+        DrainStatus status = new DrainStatus(true, remainingCount, loadingCount, blockedCount, List.of());
 
-        assertThat(DrainCommand.isProgressing(status, 3)).isEqualTo(expected);
+        assertThat(DrainCommand.isProgressing(status)).isEqualTo(expected);
     }
 }

@@ -121,12 +121,12 @@ final class Components {
         checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, moves);
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
-        planner = new MovePlanner(context, peers, moves, origin.getDriver(), claimSender);
+        planner = new MovePlanner(context, peers, capacity, moves, origin.getDriver(), claimSender);
         evictions = new Evictions(context, peers, planner, supervisor);
-        shedder = new Shedder(context, capacity, moves, evictions);
+        shedder = new Shedder(context, capacity, moves, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, moves, evictions);
         returns = new ReturnPlanner(context, capacity, shedding, moves, planner);
-        departures = new Departures(context);
+        departures = new Departures(context, supervisor);
         drainer = new Drainer(context, evictions, supervisor, departures, quarantines);
         evacuator = new Evacuator(context, workers, evictions, drainer);
     }

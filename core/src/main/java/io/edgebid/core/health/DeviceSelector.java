@@ -96,6 +96,13 @@ public final class DeviceSelector {
         return isConstrained(machine, spec) ? createCandidate(machine, spec).computeAddedWeightsMib(deviceIds) : 0;
     }
 
+    /** The same on the devices that it would get. Returns 0 if it fits none. */
+    public int computeAddedWeightsMib(int machine, TaskSpec spec) {
+        List<String> ids =
+                isConstrained(machine, spec) ? createCandidate(machine, spec).findDevices(List.of()) : null;
+        return ids == null ? 0 : computeAddedWeightsMib(machine, spec, ids);
+    }
+
     /** Returns whether the model's server on these devices has {@code max_tasks}. */
     boolean isServerFull(int machine, TaskSpec spec, List<String> deviceIds) {
         return isConstrained(machine, spec) && createCandidate(machine, spec).isServerFull(deviceIds);

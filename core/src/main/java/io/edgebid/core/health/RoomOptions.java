@@ -24,15 +24,17 @@ record RoomOptions(LeaderContext context, DeviceSelector selector) {
         List<RoomOption> options = new ArrayList<>();
         for (List<String> ids : listDeviceSets(machine, slotCount)) {
             int weightsMib = selector.computeAddedWeightsMib(machine, spec, ids);
-            if (!selector.isServerFull(machine, spec, ids)
-                    && (weightsMib == 0 || (long) weightsMib + spec.getMemoryMib() <= declared.memoryMib())) {
+            if (weightsMib == 0 || (long) weightsMib + spec.getMemoryMib() <= declared.memoryMib()) {
                 long freeSlotCount =
                         ids.isEmpty() ? free.acceleratorSlots() : computeFreeSlots(machine, ids, slotCount);
                 options.add(new RoomOption(
                         machine,
                         freeSlotCount < slotCount ? ids : List.of(),
                         new Resources(
-                                Math.min(freeSlotCount, free.acceleratorSlots()), free.memoryMib() - weightsMib, 0)));
+                                Math.min(freeSlotCount, free.acceleratorSlots()), free.memoryMib() - weightsMib, 0),
+                        selector.isServerFull(machine, spec, ids)
+                                ? new RoomOption.Server(spec.getModel(), ids)
+                                : null));
             }
         }
         return options;

@@ -1,6 +1,5 @@
 package io.edgebid.core.host;
 
-import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
@@ -122,13 +121,6 @@ final class ExecutionRecorder {
                 .setTaskId(reservation.getSpec().getId())
                 .setMachine(reservation.getMachine())
                 .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
-        ExecutionProgress progress = executions.findProgress(reservation);
-        if (progress == null || !progress.hasBeenReady()) {
-            departure.setReadyTimeoutMs(Math.max(
-                    0,
-                    Uptime.STABLE_DURATION_MS
-                            - (progress == null ? 0 : progress.getUptime().durationMs())));
-        }
         context.write(LedgerRecord.newBuilder().setPutDeparture(departure));
     }
 

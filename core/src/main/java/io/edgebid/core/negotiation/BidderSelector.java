@@ -212,6 +212,9 @@ final class BidderSelector {
 
     private Likelihood classify(Negotiation negotiation, Peer peer, int siteCount) {
         Offer previous = negotiation.offers.get(peer);
+        if (previous != null && previous.isDeclineUnexplained()) {
+            return Likelihood.NONE;
+        }
         Likelihood likelihood = BidderFilter.classify(
                 negotiation.demand,
                 negotiation.resources,

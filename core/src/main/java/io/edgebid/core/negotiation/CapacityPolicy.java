@@ -6,6 +6,8 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.FreedWeights;
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Readiness;
@@ -25,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether this site takes a task, its own or another's: the capacity rule, narrowed by the site's policy. */
@@ -49,23 +53,48 @@ public final class CapacityPolicy {
         if (restriction != null) {
             return new Admission.Declined(restriction);
         }
-        IntPredicate isEligible = terms.hasMachine() ? machine -> machine == terms.getMachine() : _ -> true;
+        return admitOnMachines(
+                origin, terms, terms.hasMachine() ? machine -> machine == terms.getMachine() : _ -> true);
+    }
+
+    /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */
+    public Resources computeDemand(int machine, TaskSpec spec) {
+        return Resources.of(spec)
+                .plus(new Resources(0, selector.getDevices().computeAddedWeightsMib(machine, spec), 0));
+    }
+
+    private Admission admitOnMachines(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         Admission admission = selector.selectMachine(origin, terms, isEligible);
-        if (admission instanceof Admission.Declined) {
+        if (!(admission instanceof Admission.Admitted(int best))) {
             return admission;
         }
         TaskSpec spec = terms.getSpec();
         MoveCause cause = terms.getCause();
         boolean background = Demand.isBackground(cause);
         List<Quota> quotas = listQuotas(origin, background);
-        DeclineReason quota = Quotas.findExceeded(quotas, spec, cause);
+        if (cause == MoveCause.MOVE_CAUSE_RETURN
+                && spec.getForwardingMbps() > spec.getUplinkMbps()
+                && !claims.hasEvictionClaims()) {
+            // It relieves the uplink, which may be all that is overloaded, and its planner has tested the rest.
+            quotas.removeIf(Quota::getBackgroundOnly);
+        }
+        IntPredicate fitsQuotas =
+                machine -> Quotas.findExceeded(quotas, spec, computeDemand(machine, spec), cause) == null;
+        IntPredicate isAllowed = quotas.isEmpty() ? isEligible : isEligible.and(fitsQuotas);
+        DeclineReason quota = Quotas.findExceeded(quotas, spec, computeDemand(best, spec), cause);
         if (quota != null) {
-            // A background move is retried later, so it does not wait for holds to end.
-            boolean held = !background && Quotas.findExceeded(quotas, spec, cause, capacity.getHeld()) == null;
-            return new Admission.Declined(held ? DeclineReason.DECLINE_REASON_HELD : quota);
+            // Another machine may have the model's weights committed already.
+            admission = selector.selectMachine(origin, terms, isAllowed);
+            if (admission instanceof Admission.Declined) {
+                // A background move is retried later, so it does not wait for holds to end.
+                boolean held = !background
+                        && Quotas.findExceeded(quotas, spec, computeDemand(best, spec), cause, capacity.getHeld())
+                                == null;
+                return new Admission.Declined(held ? DeclineReason.DECLINE_REASON_HELD : quota);
+            }
         }
         ResourcesByMachine claimed = claims.sumClaims(spec.getPriority(), cause);
-        return claimed.isEmpty() ? admission : admitBesideClaims(origin, terms, isEligible, claimed);
+        return claimed.isEmpty() ? admission : admitBesideClaims(origin, terms, isAllowed, claimed);
     }
 
     private Admission admitBesideClaims(
@@ -74,7 +103,9 @@ public final class CapacityPolicy {
         Admission admission = selector.selectMachine(
                 origin,
                 terms,
-                isEligible.and(machine -> demand.withoutUplink().fitsIn(selector.getTaskRoom(machine, claimed))));
+                isEligible.and(machine -> computeDemand(machine, terms.getSpec())
+                        .withoutUplink()
+                        .fitsIn(selector.getTaskRoom(machine, claimed))));
         boolean fits = !(admission instanceof Admission.Declined(DeclineReason reason))
                 || Demand.allowsLastResort(context.getSiteId(), reason, terms);
         if (fits && demand.fitsIn(getSiteRoom(terms.getSpec().getPriority(), claimed))) {
@@ -112,7 +143,7 @@ public final class CapacityPolicy {
     /** Returns whether the policy would admit a pending task once {@code released} has become free. */
     boolean fitsQuotas(String origin, TaskSpec spec, Resources released) {
         List<Quota> quotas = listQuotas(origin, /* background= */ false);
-        return Quotas.findExceeded(quotas, spec, MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
+        return Quotas.findExceeded(quotas, spec, Resources.of(spec), MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
     }
 
     /** Lists where on the machine it is worth freeing capacity for the task. */
@@ -197,12 +228,29 @@ public final class CapacityPolicy {
         return isAtTaskLimit(context.getSiteId()) ? report.clearFreeSlots().clearFreeMemoryMib() : report;
     }
 
+    /** Returns the weights of the model servers that only tasks of the included origins use. */
+    private Resources sumWeights(Predicate<String> isOriginIncluded) {
+        ReservationTable reservations = context.getLedger().getReservations();
+        FreedWeights weights = new FreedWeights(capacity);
+        Stream.concat(
+                        reservations.listHolds().stream(),
+                        reservations
+                                .streamHosted(machine ->
+                                        capacity.getDeviceUsage(machine).getWeightsMib() > 0)
+                                .filter(ReservationTable::isCommitment))
+                .filter(reservation -> isOriginIncluded.test(reservation.getOrigin()))
+                .forEach(weights::add);
+        return new Resources(0, weights.getTotalMib(), 0);
+    }
+
     private List<Quota> listQuotas(String origin, boolean background) {
         boolean foreign = !context.isLocal(origin);
         SitePolicy policy = context.getSite().policy();
         List<Quota> quotas = new ArrayList<>();
         if (foreign && policy.hostingFraction() != null) {
-            Resources own = capacity.getReserved().minus(capacity.getForeign());
+            Resources own = capacity.getReserved()
+                    .minus(capacity.getForeign())
+                    .minus(sumWeights(guest -> !context.isLocal(guest)));
             quotas.add(Quotas.createQuota(
                             DeclineReason.DECLINE_REASON_HOSTING_LIMIT,
                             getRoomUnder(policy.hostingFraction()).plus(own))
@@ -211,7 +259,8 @@ public final class CapacityPolicy {
         Double originFraction = foreign ? policy.findOriginFraction(origin) : null;
         if (originFraction != null) {
             Resources others = capacity.getReserved()
-                    .minus(context.getLedger().getReservations().sumReserved(origin));
+                    .minus(context.getLedger().getReservations().sumReserved(origin))
+                    .minus(sumWeights(origin::equals));
             quotas.add(Quotas.createQuota(
                             DeclineReason.DECLINE_REASON_HOSTING_LIMIT,
                             getRoomUnder(originFraction).plus(others))

@@ -33,6 +33,9 @@ final class Offer {
 
     DeclineReason reason = DeclineReason.DECLINE_REASON_NO_REPLY;
 
+    /** The site's free memory by the report that came with the last change, such as a decline. */
+    private long freeMemoryMib;
+
     Offer(Negotiation negotiation, Peer peer, Announcement announcement, long nowNanos) {
         this.negotiation = negotiation;
         this.peer = peer;
@@ -64,6 +67,31 @@ final class Offer {
         }
         state = newState;
         changeNanos = nowNanos;
+        freeMemoryMib = sumReportedMemoryMib();
+    }
+
+    /**
+     * Returns whether the site would decline again although its report has room for the task. A report cannot show that the
+     * weights of the task's model server do not fit, so only freed memory can change that answer.
+     */
+    boolean isDeclineUnexplained() {
+        boolean concernsMemory = switch (reason) {
+            case DECLINE_REASON_MEMORY,
+                    DECLINE_REASON_HOSTING_LIMIT,
+                    DECLINE_REASON_RESERVED,
+                    DECLINE_REASON_WATERMARK -> true;
+            default -> false;
+        };
+        return concernsMemory
+                && peer.getLoad().fitsReported(negotiation.resources)
+                && negotiation.demand.findExceededQuota(peer.getLoad().getReport()) == null
+                && sumReportedMemoryMib() <= freeMemoryMib;
+    }
+
+    private long sumReportedMemoryMib() {
+        return peer.getLoad().getReport().getFreeMemoryMibList().stream()
+                .mapToLong(Integer::longValue)
+                .sum();
     }
 
     boolean hasBid() {

@@ -15,15 +15,20 @@ public final class Quotas {
 
     /** Returns the reason of the first quota that applies to the task and has too little room, or null. */
     public static @Nullable DeclineReason findExceeded(List<Quota> quotas, TaskSpec spec, MoveCause cause) {
-        return findExceeded(quotas, spec, cause, Resources.ZERO);
+        return findExceeded(quotas, spec, Resources.of(spec), cause);
+    }
+
+    /** The same for a task that takes {@code demand}. */
+    static @Nullable DeclineReason findExceeded(List<Quota> quotas, TaskSpec spec, Resources demand, MoveCause cause) {
+        return findExceeded(quotas, spec, demand, cause, Resources.ZERO);
     }
 
     /** The same once {@code released} has become free. */
     static @Nullable DeclineReason findExceeded(
-            List<Quota> quotas, TaskSpec spec, MoveCause cause, Resources released) {
+            List<Quota> quotas, TaskSpec spec, Resources demand, MoveCause cause, Resources released) {
         for (Quota quota : quotas) {
             if (appliesTo(quota, spec, cause)
-                    && !(Resources.of(spec).fitsIn(getRoom(quota).plus(released)) && fitsMachine(quota, spec))) {
+                    && !(demand.fitsIn(getRoom(quota).plus(released)) && fitsMachine(quota, spec))) {
                 return quota.getReason();
             }
         }

@@ -27,7 +27,7 @@ public final class SheddingState {
         return capacity.isOverloaded() || isOffloading();
     }
 
-    private boolean isOffloading() {
+    public boolean isOffloading() {
         return context.getNowNanos() < endNanos;
     }
 

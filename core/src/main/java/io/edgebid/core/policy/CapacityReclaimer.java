@@ -15,9 +15,13 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +50,22 @@ public final class CapacityReclaimer {
         }
     }
 
-    /** The task will fit on {@code machine} once the open evictions and these further ones are done. */
-    private record Plan(int machine, List<Reservation> evicted) {
+    /**
+     * The task will fit on {@code machine} once the open evictions and these further ones are done.
+     *
+     * @param predecessor the task that leaves a full model server to it, or null
+     */
+    private record Plan(
+            int machine,
+            List<Reservation> evicted,
+            @Nullable Reservation predecessor) {
         static final Comparator<Plan> COST_ORDER = Comparator.comparingInt(
                         (Plan plan) -> plan.evicted().size())
                 .thenComparing(plan -> plan.evicted().getLast().getSpec(), Demand.URGENCY_ORDER.reversed());
     }
+
+    /** The tasks that leave in time anyway, what they free, and the choice of further ones. */
+    private record Leaving(List<Reservation> tasks, ResourcesByMachine resources, EvictionChoice choice) {}
 
     private final LeaderContext context;
     private final CapacityPolicy capacity;
@@ -60,6 +74,9 @@ public final class CapacityReclaimer {
     private final Evictions evictions;
     private final PlanBackoff backoff;
     private final List<Waiter> waiters = new ArrayList<>();
+    /** Those of this review's plans, since each makes room for one task only. */
+    private final Set<Reservation> predecessors = new HashSet<>();
+
     private final ScanBudget scanBudget = new ScanBudget();
 
     public CapacityReclaimer(
@@ -87,14 +104,14 @@ public final class CapacityReclaimer {
         }
         waiters.sort(Comparator.comparing(waiter -> waiter.spec, Demand.URGENCY_ORDER));
         claims.clearEvictionClaims();
-        EvictionChoice choice = evictions.startChoice();
-        ResourcesByMachine leaving = evictions.sumLeaving(MoveCause.MOVE_CAUSE_MAKE_ROOM);
+        predecessors.clear();
+        Leaving leaving = findLeaving();
         boolean evicted = false;
         int waitingCount = 0;
         for (Waiter waiter : waiters) {
             boolean evicting = false;
             if (!waiter.move.isClosed() && !moves.placeLocally(waiter.move)) {
-                Plan plan = waitingCount < MAX_WAITING_COUNT ? findPlan(waiter, choice, leaving) : null;
+                Plan plan = waitingCount < MAX_WAITING_COUNT ? findPlan(waiter, leaving) : null;
                 if (plan == null) {
                     refuse(waiter);
                 } else {
@@ -106,14 +123,33 @@ public final class CapacityReclaimer {
             if (evicting) {
                 evicted = true;
                 // Not before afterEach, in which this site may refuse to move its own tasks.
-                leaving = evictions.sumLeaving(MoveCause.MOVE_CAUSE_MAKE_ROOM);
+                leaving = findLeaving();
             }
         }
         waiters.removeIf(waiter -> waiter.move.isClosed());
         return evicted;
     }
 
+    private Leaving findLeaving() {
+        List<Reservation> tasks =
+                evictions.listLeaving(evictions.getDefaultCutoverNanos(MoveCause.MOVE_CAUSE_MAKE_ROOM));
+        Map<Integer, Resources> byMachine = new HashMap<>();
+        tasks.stream()
+                .collect(Collectors.groupingBy(Reservation::getMachine))
+                .forEach((machine, hosted) ->
+                        byMachine.put(machine, sumFreedResources(hosted).withoutUplink()));
+        return new Leaving(
+                tasks, new ResourcesByMachine(sumFreedResources(tasks), byMachine), evictions.startChoice(tasks));
+    }
+
+    private Resources sumFreedResources(List<Reservation> tasks) {
+        return new FreedResources(context, List.of()).addAll(tasks).getTotal();
+    }
+
     private boolean startPlan(Waiter waiter, Plan plan) {
+        if (plan.predecessor() != null) {
+            predecessors.add(plan.predecessor());
+        }
         claims.addEvictionClaim(plan.machine(), Resources.of(waiter.spec));
         long cutoverNanos = waiter.move.getDemand().deadlineNanos() - Timing.HANDOVER_BUDGET;
         plan.evicted()
@@ -146,7 +182,7 @@ public final class CapacityReclaimer {
         }
     }
 
-    private @Nullable Plan findPlan(Waiter waiter, EvictionChoice choice, ResourcesByMachine leaving) {
+    private @Nullable Plan findPlan(Waiter waiter, Leaving leaving) {
         long timeLeftNanos = waiter.move.getDemand().deadlineNanos() - context.getNowNanos();
         if (timeLeftNanos <= 0) {
             return null;
@@ -155,16 +191,18 @@ public final class CapacityReclaimer {
         int priority = waiter.spec.getPriority();
         ResourcesByMachine claimed =
                 claims.sumClaims(priority, waiter.move.getDemand().cause());
-        Resources siteDeficit =
-                demand.getShortfall(capacity.getSiteRoom(priority, claimed).plus(leaving.total()));
+        Resources siteDeficit = demand.getShortfall(
+                capacity.getSiteRoom(priority, claimed).plus(leaving.resources().total()));
         Map<RoomOption, Resources> deficitsByOption = new LinkedHashMap<>();
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             for (RoomOption option : capacity.listRoomOptions(machine, waiter.spec)) {
-                Resources room =
-                        option.room().minus(claimed.getOnMachine(machine)).plus(leaving.getOnMachine(machine));
+                Resources room = option.room()
+                        .minus(claimed.getOnMachine(machine))
+                        .plus(leaving.resources().getOnMachine(machine));
                 Resources deficit = demand.withoutUplink().getExcessOver(room);
-                if (deficit.isZero() && siteDeficit.isZero()) {
-                    return new Plan(machine, List.of());
+                Reservation predecessor = findPredecessor(option, leaving);
+                if (deficit.isZero() && siteDeficit.isZero() && (option.fullServer() == null || predecessor != null)) {
+                    return new Plan(machine, List.of(), predecessor);
                 }
                 deficitsByOption.put(option, deficit);
             }
@@ -174,10 +212,10 @@ public final class CapacityReclaimer {
                 || !scanBudget.tryScanReservations(context)) {
             return null;
         }
-        List<Reservation> candidates = listCandidates(waiter.spec, choice);
+        List<Reservation> candidates = listCandidates(waiter.spec, leaving.choice());
         return deficitsByOption.entrySet().stream()
                 .flatMap(entry -> Stream.ofNullable(
-                        planEvictions(entry.getKey(), entry.getValue(), siteDeficit, candidates, choice)))
+                        planEvictions(entry.getKey(), entry.getValue(), siteDeficit, candidates, leaving)))
                 .min(Plan.COST_ORDER)
                 .filter(plan ->
                         backoff.allowsPlan(waiter.spec.getId(), plan.evicted().size()))
@@ -196,27 +234,47 @@ public final class CapacityReclaimer {
     }
 
     /** Slots and memory must come from the machine, or its devices. Uplink, and room under the priority reserve, may come from any. */
-    private static @Nullable Plan planEvictions(
+    private @Nullable Plan planEvictions(
             RoomOption option,
             Resources machineDeficit,
             Resources siteDeficit,
             List<Reservation> candidates,
-            EvictionChoice choice) {
-        List<Reservation> chosen =
-                choice.choose(candidates.stream().filter(option::isUsedBy).toList(), machineDeficit);
-        if (!machineDeficit.fitsIn(choice.sumFreedResources(chosen))) {
-            return null;
+            Leaving leaving) {
+        EvictionChoice choice = leaving.choice();
+        List<Reservation> chosen = new ArrayList<>();
+        Reservation predecessor = findPredecessor(option, leaving);
+        if (option.fullServer() != null && predecessor == null) {
+            List<Reservation> ranked = choice.rank(
+                    candidates.stream().filter(option::isOnFullServer).toList(), machineDeficit);
+            if (ranked.isEmpty()) {
+                return null;
+            }
+            predecessor = ranked.getFirst();
+            chosen.add(predecessor);
         }
-        Resources remaining = siteDeficit.getExcessOver(choice.sumFreedResources(chosen));
-        if (!remaining.isZero()) {
-            chosen.addAll(choice.choose(
-                    candidates.stream()
-                            .filter(candidate -> !chosen.contains(candidate))
-                            .toList(),
-                    remaining));
-        }
-        return chosen.size() <= MAX_EVICTION_COUNT && siteDeficit.fitsIn(choice.sumFreedResources(chosen))
-                ? new Plan(option.machine(), chosen)
+        boolean sufficient = addEvictions(chosen, candidates.stream().filter(option::isUsedBy), machineDeficit, choice)
+                && addEvictions(chosen, candidates.stream(), siteDeficit, choice);
+        return sufficient && chosen.size() <= MAX_EVICTION_COUNT
+                ? new Plan(option.machine(), chosen, predecessor)
                 : null;
+    }
+
+    /** Adds the candidates that {@code deficit} still needs to {@code chosen}, and returns whether they suffice. */
+    private static boolean addEvictions(
+            List<Reservation> chosen, Stream<Reservation> candidates, Resources deficit, EvictionChoice choice) {
+        if (!deficit.fitsIn(choice.sumFreedResources(chosen).getTotal())) {
+            chosen.addAll(choice.choose(
+                    candidates.filter(candidate -> !chosen.contains(candidate)).toList(), deficit, chosen));
+        }
+        return deficit.fitsIn(choice.sumFreedResources(chosen).getTotal());
+    }
+
+    private @Nullable Reservation findPredecessor(RoomOption option, Leaving leaving) {
+        return option.fullServer() == null
+                ? null
+                : leaving.tasks().stream()
+                        .filter(task -> option.isOnFullServer(task) && !predecessors.contains(task))
+                        .findFirst()
+                        .orElse(null);
     }
 }

@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.TaskCounts;
@@ -10,6 +11,8 @@ import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.DrainMessage;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
@@ -21,23 +24,31 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the tasks that a drain has stopped until they work again, which only their origins know. */
+/** Follows the tasks that a drain has stopped until they work again. Once one has left the site, only its origin knows. */
 public final class Departures {
 
     /** Short against a model's load, which is what a drain waits for. */
     private static final long POLL_INTERVAL = Timing.fromMillis(250);
 
+    /** A single failure may precede the move, and the restart after it usually works. */
+    private static final int MIN_FAILURE_COUNT = 2;
+
+    private record Reply(Set<Long> unplacedHoldIds, Set<Long> failingHoldIds, long receivedNanos) {}
+
+    private static final Reply NO_REPLY = new Reply(Set.of(), Set.of(), Timing.NEVER);
+
     private final LeaderContext context;
+    private final ExecutionSupervisor supervisor;
     private final Ledger ledger;
     /** When this leader first saw each departure. */
     private final Map<Long, Long> startNanosByHoldId = new HashMap<>();
 
-    /** The tasks that each origin last reported as pending. */
-    private final Map<String, Set<Long>> unplacedHoldIdsByOrigin = new HashMap<>();
+    private final Map<String, Reply> repliesByOrigin = new HashMap<>();
 
     private long pollNanos = Timing.NEVER;
 
-    public Departures(LeaderContext context) {
+    public Departures(LeaderContext context, ExecutionSupervisor supervisor) {
+        this.supervisor = supervisor;
         this.context = context;
         this.ledger = context.getLedger();
     }
@@ -50,7 +61,12 @@ public final class Departures {
         Set<Long> arrivedHoldIds = Set.copyOf(message.getArrivedHoldIdsList());
         removeDepartures(
                 departure -> departure.getOrigin().equals(sender) && arrivedHoldIds.contains(departure.getHoldId()));
-        unplacedHoldIdsByOrigin.put(sender, Set.copyOf(message.getUnplacedHoldIdsList()));
+        repliesByOrigin.put(
+                sender,
+                new Reply(
+                        Set.copyOf(message.getUnplacedHoldIdsList()),
+                        Set.copyOf(message.getFailingHoldIdsList()),
+                        context.getNowNanos()));
     }
 
     /** Asks each origin about its tasks, and forgets those whose drain has ended. */
@@ -60,17 +76,14 @@ public final class Departures {
         }
         pollNanos = context.getNowNanos();
         removeDepartures(departure -> !ledger.getCapacity().isDraining(departure.getMachine())
-                || !context.getDirectory().containsSite(departure.getOrigin()));
+                || !context.getDirectory().containsSite(departure.getOrigin())
+                || isGuestReadyHere(departure));
         Map<String, DrainMessage.Builder> queriesByOrigin = new LinkedHashMap<>();
         for (Departure departure : ledger.listDepartures()) {
-            Departure.Builder query = queriesByOrigin
+            startNanosByHoldId.putIfAbsent(departure.getHoldId(), context.getNowNanos());
+            queriesByOrigin
                     .computeIfAbsent(departure.getOrigin(), _ -> DrainMessage.newBuilder())
-                    .addDeparturesBuilder()
-                    .mergeFrom(departure);
-            long ageMs = (long) Timing.toMillis(getAge(departure));
-            if (departure.hasReadyTimeoutMs()) {
-                query.setReadyTimeoutMs(Math.max(0, departure.getReadyTimeoutMs() - ageMs));
-            }
+                    .addDepartures(departure);
         }
         queriesByOrigin.forEach(
                 (origin, query) -> context.send(origin, SiteMessage.newBuilder().setDrain(query)));
@@ -79,12 +92,51 @@ public final class Departures {
     /** Returns why the task is not merely loading, or null. Waiting would not help such a task, so it holds no other back. */
     @Nullable
     RefusalReason findRefusalReason(Departure departure) {
-        if (unplacedHoldIdsByOrigin
-                .getOrDefault(departure.getOrigin(), Set.of())
-                .contains(departure.getHoldId())) {
+        Reply reply = getReply(departure);
+        if (isOriginSilent(departure) && !isLoadingHere(departure)) {
+            return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+        }
+        if (reply.unplacedHoldIds().contains(departure.getHoldId())) {
             return RefusalReason.REFUSAL_REASON_NO_CAPACITY;
         }
+        if (isFailing(departure)) {
+            return RefusalReason.REFUSAL_REASON_TASK_BUSY;
+        }
         return getAge(departure) > Cutovers.MAX_PREPARATION ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED : null;
+    }
+
+    boolean isFailing(Departure departure) {
+        return getReply(departure).failingHoldIds().contains(departure.getHoldId());
+    }
+
+    private Reply getReply(Departure departure) {
+        return repliesByOrigin.getOrDefault(departure.getOrigin(), NO_REPLY);
+    }
+
+    private boolean isOriginSilent(Departure departure) {
+        return Math.min(getAge(departure), context.getAge(getReply(departure).receivedNanos()))
+                > Timing.REQUEST_TIMEOUT;
+    }
+
+    /** An origin that replies is asked instead, so that it shows the task as ready by the time that the drain is done. */
+    private boolean isGuestReadyHere(Departure departure) {
+        Reservation moved = findMovedReservation(departure);
+        return moved != null && supervisor.isReady(moved) && isOriginSilent(departure);
+    }
+
+    private boolean isLoadingHere(Departure departure) {
+        Reservation moved = findMovedReservation(departure);
+        return moved != null && moved.getFailures().getFailureCount() < MIN_FAILURE_COUNT;
+    }
+
+    /** Returns the task's reservation if it has moved to another machine of this site. */
+    private @Nullable Reservation findMovedReservation(Departure departure) {
+        Reservation reservation = ledger.getReservations().findByHoldId(departure.getHoldId());
+        return reservation != null
+                        && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                        && reservation.getMachine() != departure.getMachine()
+                ? reservation
+                : null;
     }
 
     private void answerQuery(String host, List<Departure> departures) {
@@ -95,6 +147,8 @@ public final class Departures {
                 reply.addArrivedHoldIds(departure.getHoldId());
             } else if (!task.hasPlacement()) {
                 reply.addUnplacedHoldIds(departure.getHoldId());
+            } else if (task.getFailures().getFailureCount() >= MIN_FAILURE_COUNT) {
+                reply.addFailingHoldIds(departure.getHoldId());
             }
         }
         if (reply.getArrivedHoldIdsCount() > 0) {
@@ -109,10 +163,9 @@ public final class Departures {
     }
 
     private static boolean hasArrived(TaskRecord task, Departure departure) {
-        boolean runningSuffices = departure.hasReadyTimeoutMs() && departure.getReadyTimeoutMs() == 0;
         return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING
                 && task.getPlacement().getFencingToken() > departure.getFencingToken()
-                && (task.getPlacement().getReady() || runningSuffices);
+                && task.getPlacement().getReady();
     }
 
     private void removeDepartures(Predicate<Departure> isOver) {

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Empties the machines, or the site, that an operator has marked, with only a few tasks down at a time. A task that fits
@@ -84,7 +85,7 @@ public final class Drainer {
                 .count();
         List<BlockedTaskView> blocked = new ArrayList<>();
         for (Reservation reservation : remaining) {
-            RefusalReason reason = evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_DRAIN);
+            RefusalReason reason = findBlockedReason(reservation);
             if (reason != null && capacity.isDraining(reservation.getMachine())) {
                 blocked.add(BlockedTaskView.newBuilder()
                         .setOrigin(reservation.getOrigin())
@@ -108,6 +109,7 @@ public final class Drainer {
                         .setOrigin(departure.getOrigin())
                         .setTaskId(departure.getTaskId())
                         .setMachine(departure.getMachine())
+                        .setFailing(departures.isFailing(departure))
                         .setReason(reason)
                         .build());
             }
@@ -163,6 +165,15 @@ public final class Drainer {
         return evictable;
     }
 
+    private @Nullable RefusalReason findBlockedReason(Reservation reservation) {
+        if (evictions.isAbandoned(reservation)) {
+            return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
+        }
+        return supervisor.isRelocating(reservation)
+                ? null
+                : evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_DRAIN);
+    }
+
     /** Lists the tasks that the drain has stopped, or may be about to stop, and that do not work again yet. */
     private Set<Long> listDownHoldIds(List<Reservation> remaining) {
         return Stream.concat(
@@ -170,9 +181,10 @@ public final class Drainer {
                                 .filter(departure -> departures.findRefusalReason(departure) == null)
                                 .map(Departure::getHoldId),
                         remaining.stream()
-                                .filter(reservation -> evictions.isOpen(reservation)
-                                        || supervisor.isStopping(reservation)
-                                        || supervisor.isRelocating(reservation))
+                                .filter(reservation ->
+                                        (evictions.isOpen(reservation) && !evictions.isAbandoned(reservation))
+                                                || supervisor.isStopping(reservation)
+                                                || supervisor.isRelocating(reservation))
                                 .map(Reservation::getHoldId))
                 .collect(Collectors.toCollection(HashSet::new));
     }

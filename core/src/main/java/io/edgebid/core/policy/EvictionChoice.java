@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -29,8 +30,9 @@ final class EvictionChoice {
             .thenComparingDouble(ranked -> -ranked.freedResources())
             .thenComparingDouble(ranked -> -ranked.reservation().getSpec().getLatencyLimitMs());
 
+    private final LeaderContext context;
     private final PeerTable peers;
-    private final Evictions evictions;
+    private final List<Reservation> leaving;
     private final Map<TaskSpec, Optional<Peer>> nearestDestinationsByShape = new HashMap<>();
     /** For each model, the farthest site that each total of warm room needs. */
     private final Map<String, NavigableMap<Long, Peer>> warmSitesByModel = new HashMap<>();
@@ -38,9 +40,10 @@ final class EvictionChoice {
     /** The candidates, sorted at their first use. */
     private List<Peer> nearestFirst = List.of();
 
-    EvictionChoice(PeerTable peers, Evictions evictions) {
+    EvictionChoice(LeaderContext context, PeerTable peers, List<Reservation> leaving) {
+        this.context = context;
         this.peers = peers;
-        this.evictions = evictions;
+        this.leaving = leaving;
     }
 
     /** Orders the candidates by how well each relieves {@code excess}. Size beyond the excess counts for nothing. */
@@ -50,7 +53,9 @@ final class EvictionChoice {
                         candidate,
                         !hasDestination(candidate.getSpec()),
                         /* cold= */ true,
-                        evictions.computeFreedResources(candidate).min(excess).sumShares(excess)))
+                        FreedResources.estimateShare(context, candidate)
+                                .min(excess)
+                                .sumShares(excess)))
                 .sorted(ORDER)
                 .toList();
         // The best candidates of a model use up its warm room.
@@ -65,31 +70,32 @@ final class EvictionChoice {
         return reranked.stream().sorted(ORDER).map(Ranked::reservation).toList();
     }
 
-    /** Returns the best candidates that together relieve {@code excess}, or as much of it as they can. */
-    List<Reservation> choose(List<Reservation> candidates, Resources excess) {
+    /** Returns the best further candidates that, with {@code earlier}, relieve {@code excess} or as much of it as they can. */
+    List<Reservation> choose(List<Reservation> candidates, Resources excess, List<Reservation> earlier) {
         List<Reservation> chosen = new ArrayList<>();
-        Resources remaining = excess;
-        for (Reservation candidate : rank(candidates, excess)) {
-            Resources reduced = remaining.getExcessOver(evictions.computeFreedResources(candidate));
-            if (!reduced.equals(remaining)) {
+        FreedResources freed = sumFreedResources(earlier);
+        for (Reservation candidate : rank(candidates, excess.getExcessOver(freed.getTotal()))) {
+            Resources remaining = excess.getExcessOver(freed.getTotal());
+            if (!FreedResources.estimateShare(context, candidate).min(remaining).isZero()) {
                 chosen.add(candidate);
-                remaining = reduced;
+                freed.add(candidate);
             }
         }
-        // A large task that was needed anyway can make smaller ones before it unnecessary.
-        Resources surplus = sumFreedResources(chosen).getExcessOver(excess);
+        // A large task or a whole server that was needed anyway can make smaller tasks before it unnecessary.
+        Resources relief = freed.getTotal().min(excess);
         for (int index = chosen.size() - 1; index >= 0; index--) {
-            Resources freedResources = evictions.computeFreedResources(chosen.get(index));
-            if (freedResources.fitsIn(surplus)) {
+            freed.remove(chosen.get(index));
+            if (relief.fitsIn(freed.getTotal())) {
                 chosen.remove(index);
-                surplus = surplus.minus(freedResources);
+            } else {
+                freed.add(chosen.get(index));
             }
         }
         return chosen;
     }
 
-    Resources sumFreedResources(List<Reservation> chosen) {
-        return chosen.stream().map(evictions::computeFreedResources).reduce(Resources.ZERO, Resources::plus);
+    FreedResources sumFreedResources(List<Reservation> chosen) {
+        return new FreedResources(context, leaving).addAll(chosen);
     }
 
     /** Returns whether a site within the limit reports room. For a foreign task, this site's round trips are a guess. */

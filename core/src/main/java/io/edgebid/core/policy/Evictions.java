@@ -5,10 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Resources;
-import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.PeerTable;
@@ -21,12 +18,13 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskSpec;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,8 +99,9 @@ public final class Evictions {
         });
     }
 
-    EvictionChoice startChoice() {
-        return new EvictionChoice(peers, this);
+    /** {@code leaving} are the tasks that the choice can count on to leave anyway. */
+    EvictionChoice startChoice(List<Reservation> leaving) {
+        return new EvictionChoice(context, peers, leaving);
     }
 
     void evict(Reservation reservation, MoveCause cause) {
@@ -137,16 +136,14 @@ public final class Evictions {
                 || (failure != null && context.getAge(failure.timeNanos()) < failure.retryDelayNanos())) {
             return false;
         }
-        if (!context.isLocal(reservation.getOrigin())) {
+        // A drain can move a task within the site whatever its origin says, and otherwise lists the refusal.
+        if (!context.isLocal(reservation.getOrigin()) || cause == MoveCause.MOVE_CAUSE_DRAIN) {
             return true;
         }
         TaskRecord task =
                 context.getLedger().getTasks().findById(reservation.getSpec().getId());
-        // A checkpoint that is too large may stay so, and the drain then lists the refusal.
         return task != null
-                && (task.getPreparation().getSourceRunning()
-                        || planner.findRefusalReason(task, cause) == null
-                        || (cause == MoveCause.MOVE_CAUSE_DRAIN && Checkpoints.isTooLarge(task.getCheckpointError())));
+                && (MovePlanner.canAdvanceCutover(task, cause) || planner.findRefusalReason(task, cause) == null);
     }
 
     /** Returns whether the origin is looking for the task's winner, or that winner is preparing. */
@@ -182,31 +179,25 @@ public final class Evictions {
         failures.keySet().removeIf(key -> key.cause() == cause);
     }
 
-    /** Returns what the open evictions will free, and the other moves that stop as soon as one for {@code cause}. */
-    ResourcesByMachine sumLeaving(MoveCause cause) {
-        Resources total = Resources.ZERO;
-        Map<Integer, Resources> byMachine = new HashMap<>();
-        Set<Long> holdIds = new HashSet<>(openByHoldId.keySet());
+    /** Lists the tasks of the open evictions, and of the other moves that stop by {@code cutoverNanos}. */
+    List<Reservation> listLeaving(long cutoverNanos) {
+        Set<Long> holdIds = new TreeSet<>(openByHoldId.keySet());
         supervisor.listSuspending().forEach(reservation -> holdIds.add(reservation.getHoldId()));
-        long cutoverNanos = getDefaultCutoverNanos(cause);
         noticesByHoldId.keySet().stream()
                 .filter(holdId -> stopsBy(holdId, cutoverNanos))
                 .forEach(holdIds::add);
-        for (long holdId : holdIds) {
-            Reservation reservation = reservations.findByHoldId(holdId);
-            if (reservation != null) {
-                Resources freedResources = computeFreedResources(reservation);
-                total = total.plus(freedResources);
-                byMachine.merge(reservation.getMachine(), freedResources.withoutUplink(), Resources::plus);
-            }
-        }
-        return new ResourcesByMachine(total, byMachine);
+        return holdIds.stream()
+                .flatMap(holdId -> Stream.ofNullable(reservations.findByHoldId(holdId)))
+                .toList();
     }
 
-    /** Returns what the site gains when the task leaves. Forwarding its own task takes some of the uplink back. */
-    Resources computeFreedResources(Reservation reservation) {
-        TaskSpec spec = reservation.getSpec();
-        return context.isLocal(reservation.getOrigin()) ? Resources.computeNetOfForwarding(spec) : Resources.of(spec);
+    /** Returns whether the task has stopped for a move that its origin, which is silent, has not finished. */
+    boolean isAbandoned(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                && !context.isLocal(reservation.getOrigin())
+                && (!context.getDirectory().containsSite(reservation.getOrigin())
+                        || peers.getPeer(reservation.getOrigin()).getSilenceNanos(context.getNowNanos())
+                                > Timing.REQUEST_TIMEOUT);
     }
 
     /** An eviction and its notice each take time, so the origin's deadline is somewhat later than the one asked for. */
@@ -216,7 +207,7 @@ public final class Evictions {
                 && notice.cutoverNanos() <= Math.max(cutoverNanos, context.getNowNanos()) + Timing.HANDOVER_BUDGET;
     }
 
-    private long getDefaultCutoverNanos(MoveCause cause) {
+    long getDefaultCutoverNanos(MoveCause cause) {
         return context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause);
     }
 

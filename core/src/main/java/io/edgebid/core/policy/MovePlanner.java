@@ -8,6 +8,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
+import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Placements;
@@ -21,9 +22,11 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,16 +56,27 @@ public final class MovePlanner {
     private final PreparationDriver preparations;
     private final TaskTable tasks;
     private final ClaimSender claims;
+    private final CapacityPolicy capacity;
     private Map<String, Long> dueNanosByTaskId = Map.of();
+    /** Since when each due move has been waiting for {@link #MAX_MOVE_COUNT} to let it start. */
+    private Map<String, Long> queuedNanosByTaskId = Map.of();
+    /** The tasks that were refused at their last try. Their retries may never end, so no other move yields to them. */
+    private final Set<String> refusedTaskIds = new HashSet<>();
+
+    private final Set<String> retryingTaskIds = new HashSet<>();
+    /** What each open background move away from this site will add to its uplink. */
+    private final Map<String, Integer> addedUplinkMbpsByTaskId = new HashMap<>();
 
     public MovePlanner(
             LeaderContext context,
             PeerTable peers,
+            CapacityPolicy capacity,
             MoveCoordinator moves,
             PreparationDriver preparations,
             ClaimSender claims) {
         this.context = context;
         this.peers = peers;
+        this.capacity = capacity;
         this.moves = moves;
         this.preparations = preparations;
         this.claims = claims;
@@ -86,20 +100,39 @@ public final class MovePlanner {
                 + (eviction.hasMaxPreparationNanos()
                         ? eviction.getMaxPreparationNanos()
                         : Cutovers.getDefaultMaxPreparation(eviction.getCause()));
-        if (preparations.advanceDeadline(task, cutoverNanos)) {
+        if (canAdvanceCutover(task, eviction.getCause()) && preparations.advanceDeadline(task, cutoverNanos)) {
             return;
         }
         RefusalReason refusalReason = findRefusalReason(task, eviction.getCause());
         if (refusalReason == null) {
             moves.relocate(task, eviction.getCause(), cutoverNanos, refuse);
+            if (computeAddedUplinkMbps(task, eviction.getCause()) > 0) {
+                addedUplinkMbpsByTaskId.put(task.getSpec().getId(), computeAddedUplinkMbps(task, eviction.getCause()));
+            }
         } else {
             refuse.accept(refusalReason);
         }
     }
 
+    /**
+     * Returns whether a winner is preparing the task, and an eviction may bring its cutover forward. Freeing capacity never
+     * does so for an update, since the new version may not work.
+     */
+    static boolean canAdvanceCutover(TaskRecord task, MoveCause cause) {
+        return task.getPreparation().getSourceRunning()
+                && !(isUpdating(task)
+                        && (cause == MoveCause.MOVE_CAUSE_WATERMARK || cause == MoveCause.MOVE_CAUSE_MAKE_ROOM));
+    }
+
+    private static boolean isUpdating(TaskRecord task) {
+        return !Placements.getDeclaredSpec(task).equals(task.getSpec());
+    }
+
     /** Starts the moves that are due, and runs {@code afterEach} after each. */
     public void tick(Runnable afterEach) {
         Map<String, Long> nextDueNanos = new HashMap<>();
+        Map<String, Long> nextQueuedNanos = new HashMap<>();
+        retryingTaskIds.removeIf(taskId -> !moves.isMoving(taskId));
         for (DueMove move : listDueMoves()) {
             TaskRecord task = move.task();
             String taskId = task.getSpec().getId();
@@ -107,8 +140,10 @@ public final class MovePlanner {
             long dueNanos = dueNanosByTaskId.getOrDefault(
                     taskId, nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
             boolean movable = task.hasPlacement() ? isMovable(task, move.cause()) : !moves.isMoving(taskId);
-            if (dueNanos <= nowNanos && movable && moves.getMoveCount() < MAX_MOVE_COUNT) {
-                moves.relocate(task, move.cause(), reason -> claims.recordRefusal(task, reason));
+            if (dueNanos <= nowNanos && movable && moves.getMoveCount() >= MAX_MOVE_COUNT) {
+                nextQueuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, nowNanos));
+            } else if (dueNanos <= nowNanos && movable) {
+                startMove(task, move.cause());
                 afterEach.run();
                 // Aligned, so that waiting tasks compete for new room in priority order.
                 dueNanos = (nowNanos / Timing.MOVE_RETRY_INTERVAL + 1) * Timing.MOVE_RETRY_INTERVAL;
@@ -120,10 +155,24 @@ public final class MovePlanner {
             nextDueNanos.put(taskId, dueNanos);
         }
         dueNanosByTaskId = nextDueNanos;
+        queuedNanosByTaskId = nextQueuedNanos;
+        refusedTaskIds.retainAll(nextDueNanos.keySet());
         claims.tick();
     }
 
-    /** Lists each task once: those that run nowhere first, then by urgency. */
+    private void startMove(TaskRecord task, MoveCause cause) {
+        String taskId = task.getSpec().getId();
+        if (refusedTaskIds.remove(taskId)) {
+            retryingTaskIds.add(taskId);
+        }
+        moves.relocate(task, cause, reason -> {
+            retryingTaskIds.remove(taskId);
+            refusedTaskIds.add(taskId);
+            claims.recordRefusal(task, reason);
+        });
+    }
+
+    /** Lists each task once: the longest queued first, so that none starves; then those that run nowhere; then by urgency. */
     private List<DueMove> listDueMoves() {
         Map<String, DueMove> movesByTaskId = new LinkedHashMap<>();
         BiConsumer<TaskRecord, MoveCause> addMove =
@@ -144,7 +193,9 @@ public final class MovePlanner {
             }
         }
         return movesByTaskId.values().stream()
-                .sorted(Comparator.comparing((DueMove move) -> move.task().hasPlacement())
+                .sorted(Comparator.comparingLong((DueMove move) -> queuedNanosByTaskId.getOrDefault(
+                                move.task().getSpec().getId(), Long.MAX_VALUE))
+                        .thenComparing(move -> move.task().hasPlacement())
                         .thenComparing(move -> move.task().getSpec(), Demand.URGENCY_ORDER))
                 .toList();
     }
@@ -173,9 +224,30 @@ public final class MovePlanner {
                 && context.getAge(tasks.getMoveNanos(task)) < cooldownNanos) {
             return RefusalReason.REFUSAL_REASON_COOLDOWN;
         }
-        return moves.getMoveCount()
+        if (!fitsForwarding(task, cause)) {
+            return RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
+        }
+        return moves.getMoveCount() - retryingTaskIds.size()
                         < (Demand.isBackground(cause) ? WorkLimits.MAX_BACKGROUND_MOVE_COUNT : MAX_MOVE_COUNT)
                 ? null
                 : RefusalReason.REFUSAL_REASON_OVERLOADED;
+    }
+
+    /** Returns whether the move keeps this site's uplink under its high watermark, as a background move must. */
+    private boolean fitsForwarding(TaskRecord task, MoveCause cause) {
+        int addedMbps = computeAddedUplinkMbps(task, cause);
+        Double highWatermark = context.getSite().policy().highWatermark();
+        if (addedMbps <= 0 || highWatermark == null) {
+            return true;
+        }
+        addedUplinkMbpsByTaskId.keySet().removeIf(taskId -> !moves.isMoving(taskId));
+        return addedUplinkMbpsByTaskId.values().stream().reduce(addedMbps, Integer::sum)
+                <= capacity.getRoomUnder(highWatermark).uplinkMbps();
+    }
+
+    private int computeAddedUplinkMbps(TaskRecord task, MoveCause cause) {
+        return Demand.isBackground(cause) && context.isLocal(task.getPlacement().getSite())
+                ? task.getSpec().getForwardingMbps() - task.getSpec().getUplinkMbps()
+                : 0;
     }
 }

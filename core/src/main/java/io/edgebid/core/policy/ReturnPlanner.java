@@ -14,6 +14,7 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Returns this origin's remote tasks to it, at a limited rate, while it stays under its low watermark. */
 public final class ReturnPlanner {
@@ -45,13 +46,18 @@ public final class ReturnPlanner {
     public void tick(Runnable afterEach) {
         SitePolicy policy = context.getSite().policy();
         Double lowWatermark = policy.findLowWatermark();
-        if (lowWatermark == null || context.getNowNanos() < dueNanos || shedding.isShedding()) {
+        if (lowWatermark == null || context.getNowNanos() < dueNanos || shedding.isOffloading()) {
+            return;
+        }
+        Resources room = capacity.getRoomUnder(lowWatermark);
+        // An overloaded site gains from a return only if forwarding may be what takes its uplink.
+        if (capacity.isOverloaded() && room.uplinkMbps() >= 0) {
             return;
         }
         dueNanos = context.getNowNanos() + Timing.PLANNING_INTERVAL;
         allowance = allowance % 1 + policy.resolveReturnsPerSecond() * Timing.toSeconds(Timing.PLANNING_INTERVAL);
         if (allowance >= 1) {
-            startReturns(capacity.getRoomUnder(lowWatermark), afterEach);
+            startReturns(room, afterEach);
         }
     }
 
@@ -64,10 +70,11 @@ public final class ReturnPlanner {
                 .toList();
         Resources remainingRoom = room;
         for (TaskRecord task : candidates) {
-            if (allowance >= 1 && canReturn(task, remainingRoom) && isAdmissible(task)) {
+            Resources demand = allowance >= 1 && canReturn(task, remainingRoom) ? findNetDemand(task) : null;
+            if (demand != null && demand.fitsIn(remainingRoom)) {
                 moves.relocate(task, MoveCause.MOVE_CAUSE_RETURN, _ -> {});
                 afterEach.run();
-                remainingRoom = remainingRoom.minus(Resources.computeNetOfForwarding(task.getSpec()));
+                remainingRoom = remainingRoom.minus(demand);
                 allowance--;
             }
         }
@@ -81,11 +88,19 @@ public final class ReturnPlanner {
                 && planner.findRefusalReason(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 
-    private boolean isAdmissible(TaskRecord task) {
+    /** Returns what the return adds to the site, model weights included, or null if the site would decline it. */
+    private @Nullable Resources findNetDemand(TaskRecord task) {
         return capacity.admit(
-                        context.getSiteId(),
-                        Demand.ofTask(task, MoveCause.MOVE_CAUSE_RETURN, context.getSiteId(), context.getNowNanos())
-                                .createAnnouncement())
-                instanceof Admission.Admitted;
+                                context.getSiteId(),
+                                Demand.ofTask(
+                                                task,
+                                                MoveCause.MOVE_CAUSE_RETURN,
+                                                context.getSiteId(),
+                                                context.getNowNanos())
+                                        .createAnnouncement())
+                        instanceof Admission.Admitted(int machine)
+                ? capacity.computeDemand(machine, task.getSpec())
+                        .getExcessOver(new Resources(0, 0, task.getSpec().getForwardingMbps()))
+                : null;
     }
 }

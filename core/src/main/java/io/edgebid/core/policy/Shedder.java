@@ -1,6 +1,8 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Relieves the site: by itself, from above its high watermark down to its low one, and when a client asks. */
@@ -25,11 +28,18 @@ public final class Shedder {
     private final CapacityPolicy capacity;
     private final MoveCoordinator moves;
     private final Evictions evictions;
+    private final ExecutionSupervisor supervisor;
     private final ReservationTable reservations;
     private final Set<String> chosenTaskIds = new HashSet<>();
     private final ScanBudget scanBudget = new ScanBudget();
 
-    public Shedder(LeaderContext context, CapacityPolicy capacity, MoveCoordinator moves, Evictions evictions) {
+    public Shedder(
+            LeaderContext context,
+            CapacityPolicy capacity,
+            MoveCoordinator moves,
+            Evictions evictions,
+            ExecutionSupervisor supervisor) {
+        this.supervisor = supervisor;
         this.context = context;
         this.capacity = capacity;
         this.moves = moves;
@@ -45,7 +55,8 @@ public final class Shedder {
         List<Reservation> candidates = reservations.listHosted(context.getSiteId()).stream()
                 .filter(this::isOffloadable)
                 .toList();
-        List<String> taskIds = evictions.startChoice().rank(candidates, computeRemainingExcess()).stream()
+        Load load = measureLoad();
+        List<String> taskIds = load.startChoice().rank(candidates, load.computeRemainingExcess()).stream()
                 .limit(taskCount)
                 .map(reservation -> reservation.getSpec().getId())
                 .toList();
@@ -61,11 +72,16 @@ public final class Shedder {
 
     /** Evicts toward the low watermark, and runs {@code afterEach} after each eviction. */
     public void tick(Runnable afterEach) {
+        Double highWatermark = context.getSite().policy().highWatermark();
         // A draining site has no usable capacity, and the drain moves everything anyway.
-        boolean aboveHigh =
-                !computeExcess(context.getSite().policy().highWatermark()).isZero()
-                        && !context.getLedger().getCapacity().getDrainState().getSite();
-        if ((!aboveHigh && !capacity.isOverloaded()) || !scanBudget.tryScanReservations(context)) {
+        boolean mayBeAboveHigh = !computeExcess(highWatermark).isZero()
+                && !context.getLedger().getCapacity().getDrainState().getSite();
+        if ((!mayBeAboveHigh && !capacity.isOverloaded()) || !scanBudget.tryScanReservations(context)) {
+            return;
+        }
+        Load load = measureLoad();
+        boolean aboveHigh = mayBeAboveHigh && !computeExcess(highWatermark).fitsIn(load.duplicates.total());
+        if (!aboveHigh && !capacity.isOverloaded()) {
             return;
         }
         // Between the watermarks a task gets one try per overload, so that shedding ends if the neighbors are full.
@@ -74,49 +90,47 @@ public final class Shedder {
         }
         List<Reservation> candidates = reservations
                 .streamHosted(_ -> true)
-                .filter(reservation -> evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_WATERMARK)
+                .filter(reservation -> !load.replaced.contains(reservation)
+                        && evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_WATERMARK, load.cutoverNanos)
                         && (aboveHigh || evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_WATERMARK) == null))
                 .toList();
-        List<Reservation> chosen = chooseEvictions(candidates, computeRemainingExcess());
-        capacity.setOverloaded(aboveHigh
-                || !chosen.isEmpty()
-                || !evictions.sumLeaving(MoveCause.MOVE_CAUSE_WATERMARK).total().isZero());
+        List<Reservation> chosen = chooseEvictions(load.startChoice(), candidates, load.computeRemainingExcess());
+        capacity.setOverloaded(
+                aboveHigh || !chosen.isEmpty() || !load.sumLeaving().isZero());
         for (Reservation reservation : chosen) {
             if (evictions.canStartBackground()) {
-                evictions.evict(reservation, MoveCause.MOVE_CAUSE_WATERMARK);
+                evictions.evict(reservation, MoveCause.MOVE_CAUSE_WATERMARK, load.cutoverNanos);
                 afterEach.run();
             }
         }
     }
 
-    private List<Reservation> chooseEvictions(List<Reservation> candidates, Resources excess) {
-        EvictionChoice choice = evictions.startChoice();
+    private List<Reservation> chooseEvictions(EvictionChoice choice, List<Reservation> candidates, Resources excess) {
         // A task that is protected whatever else leaves must not be chosen in place of one that could leave.
         NavigableMap<Integer, Resources> guestsByPriority = sumStayingGuests(Set.of());
         List<Reservation> eligible = candidates.stream()
                 .filter(candidate -> isGuest(candidate) || !isProtected(candidate, excess, guestsByPriority))
                 .toList();
-        List<Reservation> chosen = protectOwnTasks(choice.choose(eligible, excess), excess);
+        List<Reservation> chosen = protectOwnTasks(choice, choice.choose(eligible, excess, List.of()), excess);
         // Guests take the place of the protected tasks.
         Set<Reservation> kept = new HashSet<>(chosen);
         List<Reservation> guests = candidates.stream()
                 .filter(candidate -> isGuest(candidate) && !kept.contains(candidate))
                 .toList();
-        chosen.addAll(choice.choose(guests, excess.getExcessOver(choice.sumFreedResources(chosen))));
+        chosen.addAll(choice.choose(guests, excess, chosen));
         return chosen;
     }
 
     /** Drops each own task that is protected once the chosen guests and the own tasks before it have left. */
-    private List<Reservation> protectOwnTasks(List<Reservation> chosen, Resources excess) {
+    private List<Reservation> protectOwnTasks(EvictionChoice choice, List<Reservation> chosen, Resources excess) {
         List<Reservation> kept =
                 new ArrayList<>(chosen.stream().filter(this::isGuest).toList());
         NavigableMap<Integer, Resources> stayingByPriority = sumStayingGuests(new HashSet<>(kept));
-        Resources remaining =
-                kept.stream().map(evictions::computeFreedResources).reduce(excess, Resources::getExcessOver);
+        FreedResources freed = choice.sumFreedResources(kept);
         for (Reservation own : chosen) {
-            if (!isGuest(own) && !isProtected(own, remaining, stayingByPriority)) {
+            if (!isGuest(own) && !isProtected(own, excess.getExcessOver(freed.getTotal()), stayingByPriority)) {
                 kept.add(own);
-                remaining = remaining.getExcessOver(evictions.computeFreedResources(own));
+                freed.add(own);
             }
         }
         return kept;
@@ -126,7 +140,7 @@ public final class Shedder {
     private boolean isProtected(Reservation own, Resources excess, NavigableMap<Integer, Resources> guestsByPriority) {
         return guestsByPriority.headMap(own.getSpec().getPriority()).values().stream()
                 .reduce(excess, Resources::getExcessOver)
-                .min(evictions.computeFreedResources(own))
+                .min(FreedResources.estimateShare(context, own))
                 .isZero();
     }
 
@@ -141,7 +155,7 @@ public final class Shedder {
                         && !evictions.isLeaving(guest)
                         && !chosenGuests.contains(guest))
                 .forEach(guest -> sumsByPriority.merge(
-                        guest.getSpec().getPriority(), evictions.computeFreedResources(guest), Resources::plus));
+                        guest.getSpec().getPriority(), FreedResources.estimateShare(context, guest), Resources::plus));
         return sumsByPriority;
     }
 
@@ -158,13 +172,58 @@ public final class Shedder {
                 && !chosenTaskIds.contains(taskId);
     }
 
-    private Resources computeRemainingExcess() {
-        return computeExcess(context.getSite().policy().findLowWatermark())
-                .getExcessOver(
-                        evictions.sumLeaving(MoveCause.MOVE_CAUSE_WATERMARK).total());
+    private Load measureLoad() {
+        return new Load(DuplicateUsage.measure(context, supervisor));
+    }
+
+    /** A site that is over its watermark only for lack of some machines, as in a drain, interrupts no task to get under it. */
+    private MoveCause chooseUrgency(Resources duplicates) {
+        Capacity ledger = context.getLedger().getCapacity();
+        Double highWatermark = context.getSite().policy().highWatermark();
+        boolean lacksMachines = !capacity.getRoomUnder(1).equals(ledger.getFree());
+        return highWatermark != null
+                        && lacksMachines
+                        && ledger.getReserved()
+                                .minus(duplicates)
+                                .fitsIn(ledger.getTotal().scale(highWatermark))
+                ? MoveCause.MOVE_CAUSE_DRAIN
+                : MoveCause.MOVE_CAUSE_WATERMARK;
     }
 
     private Resources computeExcess(@Nullable Double watermark) {
         return watermark == null ? Resources.ZERO : Resources.ZERO.getExcessOver(capacity.getRoomUnder(watermark));
+    }
+
+    /** What the site can count on being freed, at one moment. */
+    private final class Load {
+        final DuplicateUsage duplicates;
+        final Set<Reservation> replaced;
+        final long cutoverNanos;
+        final List<Reservation> leaving;
+
+        Load(DuplicateUsage duplicates) {
+            this.duplicates = duplicates;
+            this.replaced = Set.copyOf(duplicates.sources());
+            this.cutoverNanos = evictions.getDefaultCutoverNanos(chooseUrgency(duplicates.total()));
+            this.leaving = evictions.listLeaving(cutoverNanos).stream()
+                    .filter(reservation -> !replaced.contains(reservation))
+                    .toList();
+        }
+
+        EvictionChoice startChoice() {
+            return evictions.startChoice(Stream.concat(duplicates.sources().stream(), leaving.stream())
+                    .toList());
+        }
+
+        Resources sumLeaving() {
+            return new FreedResources(context, duplicates.sources())
+                    .addAll(leaving)
+                    .getTotal();
+        }
+
+        Resources computeRemainingExcess() {
+            return computeExcess(context.getSite().policy().findLowWatermark())
+                    .getExcessOver(duplicates.total().plus(sumLeaving()));
+        }
     }
 }

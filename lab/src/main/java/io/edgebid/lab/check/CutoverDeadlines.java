@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import java.util.stream.IntStream;
 
 /** Says until when a move may keep both its source's and its winner's capacity. */
 public record CutoverDeadlines(RunIndex run) {
@@ -45,7 +46,10 @@ public record CutoverDeadlines(RunIndex run) {
         Submit submit = task.findSubmit();
         long startUs = commitment.getStartUs();
         if (submit == null
-                || !(line.cause() == Cause.RETURN || line.cause() == Cause.RECALL || line.cause() == Cause.DRAIN)) {
+                || !(line.cause() == Cause.RETURN
+                        || line.cause() == Cause.RECALL
+                        || line.cause() == Cause.DRAIN
+                        || (line.cause() == Cause.WATERMARK && lacksMachine(task, new Interval(startUs, startUs))))) {
             return startUs;
         }
         long loadedUs = run.streamResidencies(commitment.site(), requireNonNull(line.machine()), submit.model())
@@ -54,5 +58,17 @@ public record CutoverDeadlines(RunIndex run) {
                 .min()
                 .orElse(startUs);
         return Math.clamp(loadedUs, startUs, startUs + MAX_BACKGROUND_PREPARATION_US);
+    }
+
+    /** Returns whether the task's site had a machine that was draining or down, which gives its shedding a drain's deadline. */
+    private boolean lacksMachine(TaskTimeline task, Interval moment) {
+        return task.executions().stream()
+                .filter(run::isRunningAtEnd)
+                .map(Execution::site)
+                .anyMatch(site -> IntStream.range(
+                                0, run.getDirectory().getSite(site).machines().size())
+                        .anyMatch(machine -> run.getDrains().mayBeDraining(site, machine, moment)
+                                || run.getFaults().listMachineOutages(site, machine).stream()
+                                        .anyMatch(outage -> outage.overlaps(moment))));
     }
 }

@@ -40,6 +40,10 @@ public final class DueMoves {
         String host = execution.site();
         DrainTimeline drains = run.getDrains();
         Predicate<String> isNotShedding = site -> !spareCapacity.mayBeShedding(site, end);
+        if (task.site().equals(host)
+                && spareCapacity.getLoad(host, end, _ -> true).isOverloadedByForwarding(task)) {
+            return Optional.empty();
+        }
         if (drains.isDraining(host, execution.machine(), end)) {
             return findTarget(task, host, Cause.DRAIN, isNotShedding);
         }

@@ -80,7 +80,11 @@ record SiteLoad(
                                 policy.findOriginFraction(task.site())))) {
             return Rule.HOSTING_CAP_EXCEEDED;
         }
-        boolean overHigh = Move.isBackground(cause) && exceedsFraction(used, demand, policy.highWatermark());
+        // Such a return lowers the uplink, and the low watermark bounds the rest.
+        boolean relievesUplink =
+                cause == Cause.RETURN && task.getForwardingResources().uplinkMbps() > task.uplinkMbps();
+        boolean overHigh =
+                Move.isBackground(cause) && !relievesUplink && exceedsFraction(used, demand, policy.highWatermark());
         boolean overLow = cause == Cause.RETURN
                 && exceedsFraction(used.minus(endingForwarding), computeNetDemand(task), policy.findLowWatermark());
         return overHigh || overLow ? Rule.WATERMARK_EXCEEDED : null;
@@ -90,6 +94,14 @@ record SiteLoad(
     boolean isOverloadedBy(Submit task) {
         Resources relief = computeNetDemand(task);
         return exceedsFraction(used.minus(relief), relief, site.policy().highWatermark());
+    }
+
+    /** Returns whether forwarding its own {@code task}, which runs here, would take the site over its high watermark. */
+    boolean isOverloadedByForwarding(Submit task) {
+        return exceedsFraction(
+                used,
+                task.getForwardingResources().getExcessOver(task.getResources()),
+                site.policy().highWatermark());
     }
 
     boolean isAboveHighWatermark() {

@@ -52,7 +52,7 @@ class DrainReadinessTest extends AbstractProtocolTest {
     }
 
     @Test
-    void tasksThatNeverReportReadinessDoNotHangADrain() {
+    void tasksThatWereStillLoadingAreAwaitedAndListedOnceOverdue() {
         startCity(new Fault(0, Fault.NEVER));
 
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
@@ -61,8 +61,21 @@ class DrainReadinessTest extends AbstractProtocolTest {
                 .extracting(DrainView::getRemainingTaskCount, DrainView::getLoadingTaskCount)
                 .containsExactly(6, 2);
 
-        city.advanceMillis(35_000);
-        assertThat(isDone(DrainRequest.newBuilder())).isTrue();
+        city.advanceMillis(70_000);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
+                .extracting(
+                        DrainView::getRemainingTaskCount,
+                        DrainView::getLoadingTaskCount,
+                        DrainView::getBlockedTaskCount)
+                .containsExactly(6, 2, 0);
+
+        city.advanceMillis(510_000);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
+                .extracting(
+                        DrainView::getRemainingTaskCount,
+                        DrainView::getLoadingTaskCount,
+                        DrainView::getBlockedTaskCount)
+                .containsExactly(4, 4, 2);
     }
 
     @Test

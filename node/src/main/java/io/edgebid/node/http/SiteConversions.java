@@ -133,7 +133,9 @@ public final class SiteConversions {
                                 task.getOrigin(),
                                 task.getTaskId(),
                                 task.getMachine(),
-                                Objects.requireNonNull(ApiConversions.REFUSAL_CODES.get(task.getReason()))))
+                                task.getFailing()
+                                        ? "task_failing"
+                                        : Objects.requireNonNull(ApiConversions.REFUSAL_CODES.get(task.getReason()))))
                         .toList());
     }
 
