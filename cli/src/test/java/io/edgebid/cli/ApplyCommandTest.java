@@ -1,5 +1,7 @@
 package io.edgebid.cli;
 
+import java.util.List;
+import io.edgebid.api.ClientConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -51,6 +53,8 @@ class ApplyCommandTest {
         assertThat(applyFleet(0, fleet, " --site b")).contains("+ b/gate", "1 created");
         assertThat(applyFleet(0, fleet, "")).contains("2 created, 0 updated, 0 cancelled, 1 unchanged");
 
+        assertInvalidFilesChangeNothing(fleet);
+
         String changed = "- {id: gate, accelerator_slots: 2, parameters: password}";
         assertThat(applyFleet(0, changed, ""))
                 .contains("~ a/gate: accelerator_slots 1 -> 2, parameters", "0 cancelled")
@@ -59,6 +63,20 @@ class ApplyCommandTest {
                 .contains("refused: no_capacity", "1 failed");
         assertThat(applyFleet(0, changed, " --prune"))
                 .contains("- a/dock", "0 created, 0 updated, 1 cancelled, 1 unchanged");
+    }
+
+    private void assertInvalidFilesChangeNothing(String fleet) throws Exception {
+        ClientConfig.Site site = ClientConfig.read(directory.resolve("city")).getSite("a");
+        String byUrl = "apply fleet.yaml --prune --url " + site.apiUrls().getFirst() + " --token-file " + site.tokenFile();
+        assertThat(applyFleet(2, "- {id: gate}\n- {id: dock, site: A}", " --site a --prune"))
+                .contains("line 5", "site must be");
+        assertThat(commands.runCommand(2, byUrl)).contains("line 5", "site must be");
+        for (String option : List.of("", " --dry-run")) {
+            assertThat(applyFleet(2, "- {id: pier}\n- {id: pier, site: b, allowed_districts: [x]}", " --prune" + option))
+                    .contains("site b, task pier: allowed_districts");
+        }
+        assertThat(applyFleet(0, fleet, "")).contains("0 created, 0 updated, 0 cancelled, 3 unchanged");
+        assertThat(commands.runCommand(0, byUrl)).contains("0 cancelled, 2 unchanged");
     }
 
     private String applyFleet(int expectedExitCode, String tasks, String options) throws Exception {

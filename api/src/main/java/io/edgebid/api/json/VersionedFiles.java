@@ -1,5 +1,6 @@
 package io.edgebid.api.json;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -19,6 +20,10 @@ import org.yaml.snakeyaml.error.MarkedYAMLException;
  */
 public final class VersionedFiles {
     private record Header(int version) {}
+
+    private interface TokenCheck {
+        @Nullable String findError(String key, JsonToken token, String text);
+    }
 
     private VersionedFiles() {}
 
@@ -59,14 +64,31 @@ public final class VersionedFiles {
 
     /** Rejects a null value of each key that {@code keyFilter} accepts, which {@link #read} takes for an absent key. */
     public static void rejectNullValues(Path file, Predicate<String> keyFilter) {
+        checkTokens(
+                file,
+                (key, token, _) ->
+                        token == JsonToken.VALUE_NULL && keyFilter.test(key) ? NonNullDeserializer.MESSAGE : null);
+    }
+
+    /** Rejects a decimal such as 3.600, in a file whose numbers people may type with a point between thousands. */
+    public static void rejectThousandsPoints(Path file) {
+        checkTokens(
+                file,
+                (_, token, text) -> token == JsonToken.VALUE_NUMBER_FLOAT
+                                && WholeNumberDeserializer.THOUSANDS_PATTERN.matcher(text).matches()
+                        ? "%1$s is ambiguous: write %2$s, or %1$s0 for a fraction".formatted(text, text.replace(".", ""))
+                        : null);
+    }
+
+    private static void checkTokens(Path file, TokenCheck check) {
         try (InputStream input = Files.newInputStream(file);
                 JsonParser parser = createParser(file, input)) {
             while (parser.nextToken() != null) {
                 String key = parser.currentName();
-                if (parser.hasToken(JsonToken.VALUE_NULL) && key != null && keyFilter.test(key)) {
-                    throw new InvalidInputException(file + ", line "
-                            + parser.currentTokenLocation().getLineNr() + ": " + key + ": "
-                            + NonNullDeserializer.MESSAGE);
+                String error = key == null ? null : check.findError(key, parser.currentToken(), parser.getText());
+                if (error != null) {
+                    throw new InvalidInputException(
+                            file + ", line " + parser.currentTokenLocation().getLineNr() + ": " + key + ": " + error);
                 }
             }
         } catch (IOException e) {

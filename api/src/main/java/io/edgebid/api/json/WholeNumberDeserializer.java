@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /** Accepts 4.0 as 4 but rejects 4.5; Jackson's own setting either truncates both or rejects both. */
 final class WholeNumberDeserializer<T> extends JsonDeserializer<T> {
     /** Many countries write 8000 as 8.000. */
-    private static final Pattern THOUSANDS_PATTERN = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
+    static final Pattern THOUSANDS_PATTERN = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
 
     private final Function<BigDecimal, T> exactConversion;
     private final T maxValue;

@@ -1,5 +1,14 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.cli.output.TerminalText;
+import io.edgebid.api.ProblemType;
+import io.edgebid.api.OnOriginUnreachable;
+import io.edgebid.api.ClientConfig;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.ApiException;
+import java.util.function.Predicate;
+import java.util.UUID;
+import java.time.Duration;
 import io.edgebid.api.ExitCodes;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
@@ -43,6 +52,9 @@ public final class ApplyCommand extends ClientCommand {
     /** One event loop of this process answers this many within a fraction of a request's 2 s. */
     private static final int MAX_OPEN_REQUEST_COUNT = 128;
 
+    /** Outlasts the attempts of one request. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
     /**
      * What a run found and did.
      *
@@ -60,6 +72,12 @@ public final class ApplyCommand extends ClientCommand {
             names = "--prune",
             description = "Also cancel the tasks that the file lacks, if it has tasks of their kind and origin.")
     private boolean prunes;
+
+    /** A call fails the command only before the first change. Later failures are part of the result. */
+    @Override
+    boolean isReadOnly() {
+        return true;
+    }
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
@@ -98,27 +116,54 @@ public final class ApplyCommand extends ClientCommand {
         Map<String, SiteClient> clients = new TreeMap<>();
         String onlySite = null;
         Map<String, SiteAccess> accessBySite = new TreeMap<>();
+        ClientConfig config = siteOptions.findConfig();
+        Predicate<String> isSite =
+                id -> config != null && config.sites().stream().anyMatch(site -> site.id().equals(id));
         if (siteOptions.findCity() == null) {
             SiteClient client = connectToSite(transport);
             onlySite = client.getSite().join().id();
             clients.put(onlySite, client);
+            // The entry of a mistyped site would be skipped, and its task pruned.
+            isSite = isSite.or(onlySite::equals).or(id -> isInDirectory(client, id));
         } else {
             siteOptions.listSites().forEach(access -> accessBySite.put(access.site(), access));
         }
-        Map<String, Map<String, TaskSubmission>> tasksBySite =
-                FleetFile.readTasks(file, onlySite == null ? accessBySite.keySet() : null, onlySite);
+        Map<String, Map<String, TaskSubmission>> tasksBySite = FleetFile.readTasks(file, isSite, onlySite);
         Semaphore permits = new Semaphore(MAX_OPEN_REQUEST_COUNT, /* fair= */ true);
         Map<String, SiteReconciler> sites = new TreeMap<>();
         tasksBySite.forEach((site, tasks) -> {
             SiteAccess access = accessBySite.get(site);
             SiteClient client = access == null ? clients.get(site) : new SiteClient(transport, access);
             if (client != null) {
-                sites.put(site, new SiteReconciler(site, client, tasks, permits));
+                sites.put(site, new SiteReconciler(site, client, tasks, new SiteCaller(permits, SILENCE_TIMEOUT)));
             }
         });
         return sites;
     }
 
+    /** No route lists the city's sites, but a dry run is rejected if its {@code host} is none of them. */
+    private static boolean isInDirectory(SiteClient client, String siteId) {
+        ApiLimits.checkName("site", siteId);
+        TaskSubmission probe = new TaskSubmission(
+                UUID.randomUUID().toString(), TaskKind.CHAT, "none", 0, 0, 0, 1, null, null, null, null, null,
+                siteId, null, OnOriginUnreachable.CONTINUE);
+        try {
+            client.dryRunTask(probe).join();
+            return true;
+        } catch (CompletionException e) {
+            if (isInvalidRequest(e)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private static boolean isInvalidRequest(CompletionException failure) {
+        return failure.getCause() instanceof ApiException cause
+                && cause.getProblem().type().equals(ProblemType.INVALID_REQUEST.getUri());
+    }
+
+    /** Throws {@link IllegalArgumentException} if the site would reject a change, so that no site changes anything. */
     private List<FleetChange> planChanges(SiteReconciler site, Map<String, String> unavailable) {
         // A file of cameras must not cancel the chats that an application has submitted.
         Set<TaskKind> prunedKinds = EnumSet.noneOf(TaskKind.class);
@@ -128,9 +173,12 @@ public final class ApplyCommand extends ClientCommand {
         try {
             return site.planChanges(prunedKinds);
         } catch (CompletionException e) {
-            unavailable.put(
-                    site.site(),
-                    String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
+            String cause = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
+            if (isInvalidRequest(e)) {
+                throw new IllegalArgumentException(
+                        file + ": site " + site.site() + ", " + TerminalText.escapeControlCharacters(cause), e);
+            }
+            unavailable.put(site.site(), cause);
             return List.of();
         }
     }

@@ -1,5 +1,6 @@
 package io.edgebid.cli.site;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -51,19 +52,20 @@ record FleetFile(int version, @Nullable Entry defaults, List<Entry> tasks) {
     /**
      * Returns the tasks by origin and id, in the file's order.
      *
-     * @param siteIds the origins that a task may name; null for any
+     * @param isSite whether the city has a site with this id
      * @param defaultSite the origin of a task that names none
      */
     static Map<String, Map<String, TaskSubmission>> readTasks(
-            Path path, @Nullable Set<String> siteIds, @Nullable String defaultSite) {
+            Path path, Predicate<String> isSite, @Nullable String defaultSite) {
         FleetFile file = VersionedFiles.read(path, FleetFile.class, VERSION);
         // An empty key could mean the default or no value, and would silently change a running task.
         VersionedFiles.rejectNullValues(path, key -> !key.equals("defaults"));
+        VersionedFiles.rejectThousandsPoints(path);
         Map<String, Map<String, TaskSubmission>> tasksBySite = new TreeMap<>();
         VersionedFiles.validateContent(path, () -> {
             for (int index = 0; index < file.tasks.size(); index++) {
                 try {
-                    file.addTask(file.tasks.get(index), siteIds, defaultSite, tasksBySite);
+                    file.addTask(file.tasks.get(index), isSite, defaultSite, tasksBySite);
                 } catch (IllegalArgumentException e) {
                     String message = String.valueOf(e.getMessage());
                     String key = message.split("\\W", 2)[0];
@@ -95,7 +97,7 @@ record FleetFile(int version, @Nullable Entry defaults, List<Entry> tasks) {
 
     private void addTask(
             Entry entry,
-            @Nullable Set<String> siteIds,
+            Predicate<String> isSite,
             @Nullable String defaultSite,
             Map<String, Map<String, TaskSubmission>> tasksBySite) {
         ObjectNode keys = Json.mergeObjects(requireNonNullElse(defaults, Map.of()), entry);
@@ -103,7 +105,7 @@ record FleetFile(int version, @Nullable Entry defaults, List<Entry> tasks) {
         if (site == null) {
             throw new IllegalArgumentException("site is required");
         }
-        if (siteIds != null && !siteIds.contains(site)) {
+        if (!tasksBySite.containsKey(site) && !isSite.test(site)) {
             throw new IllegalArgumentException("site must be a site of the city, got " + Json.toText(site));
         }
         TaskSubmission task = Json.extractObject(keys, TaskSubmission.class);

@@ -91,7 +91,7 @@ public final class SiteOptions {
     }
 
     /** Returns null if {@code --url} addresses the site. */
-    private @Nullable ClientConfig findConfig() {
+    @Nullable ClientConfig findConfig() {
         if (!urls.isEmpty() && directory == null) {
             return null;
         }

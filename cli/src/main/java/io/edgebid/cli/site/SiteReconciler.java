@@ -29,32 +29,23 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds and makes the changes that one origin's declared tasks call for. Its methods block.
- *
- * @param permits shared by all sites, so that no request spends its 2 s waiting in this process
- */
-record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, Semaphore permits) {
-    /** The delays add up to 15.5 s, which outlasts a failover and the preparation of an offload. */
-    private static final int MAX_ATTEMPT_COUNT = 6;
-
-    private static final Duration FIRST_DELAY = Duration.ofMillis(500);
-
+/** Finds and makes the changes that one origin's declared tasks call for. Its methods block. */
+record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, SiteCaller caller) {
     private static final Set<String> TRANSIENT_REASONS =
             Set.of("task_busy", "overloaded", "deadline_exceeded", "site_unreachable");
 
     /** Lists the cancellations of undeclared tasks of {@code prunedKinds}, and then the other changes. */
     List<FleetChange> planChanges(Set<TaskKind> prunedKinds) {
         // Connects first, so that the handshake does not use up a request's 2 s.
-        var _ = callSite(client::getHealth, _ -> true);
+        var _ = caller.callSite(_ -> client.getHealth(), _ -> true);
         List<DiffAnswer.Diff> diffs = new ArrayList<>();
         for (List<TaskSubmission> batch : splitIntoBatches()) {
-            diffs.addAll(callSite(() -> client.diffTasks(batch), _ -> true).tasks());
+            diffs.addAll(caller.callSite(_ -> client.diffTasks(batch), _ -> true).tasks());
         }
         Map<String, TaskStatus> current = new LinkedHashMap<>();
         if (!prunedKinds.isEmpty()
                 || diffs.stream().anyMatch(diff -> !diff.fields().isEmpty())) {
-            callSite(client::listTasks, _ -> true).forEach(task -> current.put(task.id(), task));
+            caller.callSite(_ -> client.listTasks(), _ -> true).forEach(task -> current.put(task.id(), task));
         }
         List<FleetChange> changes = new ArrayList<>();
         for (TaskStatus task : current.values()) {
@@ -81,11 +72,11 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
     FleetChange makeChange(FleetChange change) {
         try {
             if (change.action() == Action.CANCEL) {
-                var _ = callSite(() -> client.cancelTask(change.task()), _ -> true);
+                var _ = caller.callSite(key -> client.cancelTask(change.task(), key), _ -> true);
                 return change;
             }
             PlacementAnswer answer =
-                    callSite(() -> client.putTask(getDeclared(change.task())), SiteReconciler::isFinal);
+                    caller.callSite(key -> client.putTask(getDeclared(change.task()), key), SiteReconciler::isFinal);
             return switch (answer.outcome()) {
                 case PLACED -> change;
                 case REFUSED -> change.withFailure("refused: " + answer.reason());
@@ -133,26 +124,5 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
             sizeBytes += taskBytes;
         }
         return batches;
-    }
-
-    /** Each request here has the same effect when it is repeated, so it is retried until its result is final. */
-    private <T> T callSite(Supplier<CompletableFuture<T>> request, Predicate<T> isFinal) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            permits.acquireUninterruptibly();
-            try {
-                T result = request.get().join();
-                if (isFinal.test(result) || attemptCount == MAX_ATTEMPT_COUNT) {
-                    return result;
-                }
-            } catch (CompletionException e) {
-                if (attemptCount == MAX_ATTEMPT_COUNT
-                        || !(e.getCause() instanceof ApiException failure && failure.isOutcomeUnknown())) {
-                    throw e;
-                }
-            } finally {
-                permits.release();
-            }
-            LockSupport.parkNanos(FIRST_DELAY.toNanos() << (attemptCount - 1));
-        }
     }
 }

@@ -51,10 +51,25 @@ class FleetFileTest {
             harbor      | Harbor       | 3  | defaults: site must be a site of the city
             256         | -1           | 7  | defaults: memory_mib must be from 0
             priority: 3 | priority: 10 | 13 | tasks[0]: priority must be from 0
+            priority: 3 | duration_s: 3.600     | 13 | duration_s: 3.600 is ambiguous
+            100         | 1.000                 | 9  | latency_limit_ms: 1.000 is ambiguous
+            priority: 3 | parameters: !Pa55word | 13 | quote a text that starts with !
+            priority: 3 | parameters: ! word    | 13 | quote a text that starts with !
+            priority: 3 | parameters: &key word | 13 | quote a text that starts with &
             """)
     void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {
         assertThatThrownBy(() -> readTasks(TEXT.replace(original, replacement)))
                 .hasMessageContainingAll("fleet.yaml, line " + expectedLine + ": ", expectedCause);
+    }
+
+    @Test
+    void acceptsTheUnambiguousSpellings() throws IOException {
+        TaskSubmission task = readTasks(TEXT + "    duration_s: 3.6000\n    parameters: !!str 12\n")
+                .get("harbor")
+                .get("café");
+
+        assertThat(task.durationS()).isEqualTo(3.6);
+        assertThat(task.parameters()).isEqualTo("12");
     }
 
     @Test
@@ -63,6 +78,6 @@ class FleetFileTest {
     }
 
     private Map<String, Map<String, TaskSubmission>> readTasks(String text) throws IOException {
-        return FleetFile.readTasks(Files.writeString(directory.resolve("fleet.yaml"), text), Set.of("harbor"), null);
+        return FleetFile.readTasks(Files.writeString(directory.resolve("fleet.yaml"), text), "harbor"::equals, null);
     }
 }
