@@ -1,5 +1,7 @@
 package io.edgebid.cli;
 
+import io.edgebid.api.ExitCodes;
+import io.edgebid.api.Failures;
 import io.edgebid.cli.lab.AssembleCommand;
 import io.edgebid.cli.lab.BenchCommand;
 import io.edgebid.cli.lab.CheckCommand;
@@ -83,7 +85,14 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        CommandLine commandLine = createCommandLine(arguments);
+        int exitCode = commandLine.execute(arguments);
+        // System.out throws nothing for a full disk or a closed pipe.
+        if (System.out.checkError()) {
+            Failures.printError(commandLine.getErr(), "cannot write to standard output");
+            exitCode = exitCode == ExitCodes.SUCCESS ? ExitCodes.FAILURE : exitCode;
+        }
+        System.exit(exitCode);
     }
 
     /** Registers only the subcommand that {@code arguments} name, if any, since each costs start-up time. */
@@ -104,9 +113,24 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 // A task id may start with @.
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(Main::executeCommand)
                 .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
                 .setExecutionExceptionHandler(
                         (exception, command, _) -> ErrorReporter.reportFailure(exception, command));
+    }
+
+    /** The JVM replaces each undecodable byte of an argument with U+FFFD, so two ids could become one. */
+    private static int executeCommand(CommandLine.ParseResult parsed) {
+        List<String> arguments = parsed.originalArgs();
+        for (int index = 0; index < arguments.size(); index++) {
+            if (arguments.get(index).contains("\uFFFD")) {
+                throw new CommandLine.ParameterException(
+                        parsed.asCommandLineList().getLast(),
+                        "argument %d is not valid %s, the encoding of the locale"
+                                .formatted(index + 1, System.getProperty("native.encoding")));
+            }
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     static final class ManifestVersion implements IVersionProvider {

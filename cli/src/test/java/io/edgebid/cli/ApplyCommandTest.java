@@ -1,12 +1,12 @@
 package io.edgebid.cli;
 
-import java.util.List;
-import io.edgebid.api.ClientConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -67,12 +67,14 @@ class ApplyCommandTest {
 
     private void assertInvalidFilesChangeNothing(String fleet) throws Exception {
         ClientConfig.Site site = ClientConfig.read(directory.resolve("city")).getSite("a");
-        String byUrl = "apply fleet.yaml --prune --url " + site.apiUrls().getFirst() + " --token-file " + site.tokenFile();
+        String byUrl =
+                "apply fleet.yaml --prune --url " + site.apiUrls().getFirst() + " --token-file " + site.tokenFile();
         assertThat(applyFleet(2, "- {id: gate}\n- {id: dock, site: A}", " --site a --prune"))
                 .contains("line 5", "site must be");
         assertThat(commands.runCommand(2, byUrl)).contains("line 5", "site must be");
         for (String option : List.of("", " --dry-run")) {
-            assertThat(applyFleet(2, "- {id: pier}\n- {id: pier, site: b, allowed_districts: [x]}", " --prune" + option))
+            assertThat(applyFleet(
+                            2, "- {id: pier}\n- {id: pier, site: b, allowed_districts: [x]}", " --prune" + option))
                     .contains("site b, task pier: allowed_districts");
         }
         assertThat(applyFleet(0, fleet, "")).contains("0 created, 0 updated, 0 cancelled, 3 unchanged");

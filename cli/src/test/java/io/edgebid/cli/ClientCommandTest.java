@@ -38,6 +38,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -56,6 +57,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -312,6 +315,7 @@ class ClientCommandTest implements NodeService {
         "site recover --dir DIR --site a, can run twice",
         "site remove stopped --dir DIR --site a, can run twice",
         "offload gate, either --dir",
+        "cancel caf\uFFFD --dir DIR --site a, argument 2 is not valid",
         "offload gate --dir DIR, --site is required",
         "offload gate --dir DIR --site other, no site other",
         "status --dir DIR/missing, missing",
@@ -326,6 +330,20 @@ class ClientCommandTest implements NodeService {
         assertThat(errorOutput.toString()).hasLineCount(1).contains(expectedMessage);
         assertThat(requests).isEmpty();
         assertThat(recoveryRequested).isFalse();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void failsIfStandardOutputCannotBeWritten() throws Exception {
+        reply.setAnswer(createAnswer(Outcome.OUTCOME_PLACED).setSite("b"));
+        Process process = new CommandProcesses(directory)
+                .createBuilder("offload gate --json --dir . --site a")
+                .redirectErrorStream(false)
+                .redirectOutput(new File("/dev/full"))
+                .start();
+
+        assertThat(process.errorReader().lines()).contains("edgebid: cannot write to standard output");
+        assertThat(process.waitFor()).isOne();
     }
 
     @Test

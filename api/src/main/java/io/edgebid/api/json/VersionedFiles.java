@@ -1,6 +1,5 @@
 package io.edgebid.api.json;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -12,6 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /**
@@ -22,7 +22,8 @@ public final class VersionedFiles {
     private record Header(int version) {}
 
     private interface TokenCheck {
-        @Nullable String findError(String key, JsonToken token, String text);
+        @Nullable
+        String findError(String key, JsonToken token, String text);
     }
 
     private VersionedFiles() {}
@@ -75,8 +76,11 @@ public final class VersionedFiles {
         checkTokens(
                 file,
                 (_, token, text) -> token == JsonToken.VALUE_NUMBER_FLOAT
-                                && WholeNumberDeserializer.THOUSANDS_PATTERN.matcher(text).matches()
-                        ? "%1$s is ambiguous: write %2$s, or %1$s0 for a fraction".formatted(text, text.replace(".", ""))
+                                && WholeNumberDeserializer.THOUSANDS_PATTERN
+                                        .matcher(text)
+                                        .matches()
+                        ? "%1$s is ambiguous: write %2$s, or %1$s0 for a fraction"
+                                .formatted(text, text.replace(".", ""))
                         : null);
     }
 

@@ -1,23 +1,21 @@
 package io.edgebid.cli.site;
 
-import io.edgebid.cli.output.TerminalText;
-import io.edgebid.api.ProblemType;
-import io.edgebid.api.OnOriginUnreachable;
-import io.edgebid.api.ClientConfig;
-import io.edgebid.api.ApiLimits;
 import io.edgebid.api.ApiException;
-import java.util.function.Predicate;
-import java.util.UUID;
-import java.time.Duration;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.ClientConfig;
 import io.edgebid.api.ExitCodes;
+import io.edgebid.api.OnOriginUnreachable;
+import io.edgebid.api.ProblemType;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
+import io.edgebid.cli.output.TerminalText;
 import io.edgebid.cli.site.FleetChange.Action;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -25,11 +23,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -117,8 +117,8 @@ public final class ApplyCommand extends ClientCommand {
         String onlySite = null;
         Map<String, SiteAccess> accessBySite = new TreeMap<>();
         ClientConfig config = siteOptions.findConfig();
-        Predicate<String> isSite =
-                id -> config != null && config.sites().stream().anyMatch(site -> site.id().equals(id));
+        Predicate<String> isSite = id -> config != null
+                && config.sites().stream().anyMatch(site -> site.id().equals(id));
         if (siteOptions.findCity() == null) {
             SiteClient client = connectToSite(transport);
             onlySite = client.getSite().join().id();
@@ -145,8 +145,21 @@ public final class ApplyCommand extends ClientCommand {
     private static boolean isInDirectory(SiteClient client, String siteId) {
         ApiLimits.checkName("site", siteId);
         TaskSubmission probe = new TaskSubmission(
-                UUID.randomUUID().toString(), TaskKind.CHAT, "none", 0, 0, 0, 1, null, null, null, null, null,
-                siteId, null, OnOriginUnreachable.CONTINUE);
+                UUID.randomUUID().toString(),
+                TaskKind.CHAT,
+                "none",
+                0,
+                0,
+                0,
+                1,
+                null,
+                null,
+                null,
+                null,
+                null,
+                siteId,
+                null,
+                OnOriginUnreachable.CONTINUE);
         try {
             client.dryRunTask(probe).join();
             return true;

@@ -1,6 +1,5 @@
 package io.edgebid.cli.site;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,8 +15,8 @@ import java.text.Normalizer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The file of {@code edgebid apply}: the tasks that should exist, each with the keys of {@code defaults} that it lacks. */

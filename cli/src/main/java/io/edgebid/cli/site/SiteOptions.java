@@ -91,7 +91,8 @@ public final class SiteOptions {
     }
 
     /** Returns null if {@code --url} addresses the site. */
-    @Nullable ClientConfig findConfig() {
+    @Nullable
+    ClientConfig findConfig() {
         if (!urls.isEmpty() && directory == null) {
             return null;
         }

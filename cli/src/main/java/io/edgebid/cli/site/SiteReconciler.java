@@ -1,7 +1,6 @@
 package io.edgebid.cli.site;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DiffAnswer;
 import io.edgebid.api.DiffRequest;
@@ -14,19 +13,13 @@ import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.cli.site.FleetChange.Action;
 import io.edgebid.client.SiteClient;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and makes the changes that one origin's declared tasks call for. Its methods block. */
@@ -40,7 +33,8 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
         var _ = caller.callSite(_ -> client.getHealth(), _ -> true);
         List<DiffAnswer.Diff> diffs = new ArrayList<>();
         for (List<TaskSubmission> batch : splitIntoBatches()) {
-            diffs.addAll(caller.callSite(_ -> client.diffTasks(batch), _ -> true).tasks());
+            diffs.addAll(
+                    caller.callSite(_ -> client.diffTasks(batch), _ -> true).tasks());
         }
         Map<String, TaskStatus> current = new LinkedHashMap<>();
         if (!prunedKinds.isEmpty()

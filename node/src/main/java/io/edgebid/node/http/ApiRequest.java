@@ -1,5 +1,8 @@
 package io.edgebid.node.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiHeaders;
 import io.edgebid.api.ApiLimits;
@@ -8,6 +11,8 @@ import io.edgebid.api.json.Json;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,13 +35,24 @@ public final class ApiRequest {
     private final String encodedId;
     private final byte[] body;
     private final long receivedNanos;
+    private boolean queryParsed;
+    private boolean bodyParsed;
 
+    /** {@code target} must be a result of {@link #splitTarget}. */
     ApiRequest(HeaderSource headers, QueryStringDecoder target, String encodedId, byte[] body, long receivedNanos) {
         this.headers = headers;
         this.target = target;
         this.encodedId = encodedId;
         this.body = body;
         this.receivedNanos = receivedNanos;
+    }
+
+    /** Each character of the result stands for one byte, since Netty would replace malformed UTF-8 with U+FFFD. */
+    static QueryStringDecoder splitTarget(String uri) {
+        return QueryStringDecoder.builder()
+                .charset(ISO_8859_1)
+                .semicolonIsNormalChar(true)
+                .build(uri);
     }
 
     /**
@@ -70,7 +86,8 @@ public final class ApiRequest {
 
     public String parseId() {
         // Decoded as a path, in which a plus sign is not a space.
-        return validateInput(() -> ApiLimits.checkName("id", new QueryStringDecoder(encodedId).path()));
+        return validateInput(() -> ApiLimits.checkName(
+                "id", decodeUtf8("id", splitTarget(encodedId).path())));
     }
 
     boolean hasBody() {
@@ -78,18 +95,30 @@ public final class ApiRequest {
     }
 
     public <T> T parseBody(Class<T> type) {
+        bodyParsed = true;
         return validateInput(() -> Json.parse(body, type, "request body"));
     }
 
     public Map<String, String> parseQuery(List<String> knownNames) {
+        queryParsed = true;
         Map<String, String> parameters = new HashMap<>();
         validateInput(target::parameters).forEach((name, values) -> {
             if (!knownNames.contains(name) || values.size() > 1) {
                 throw createInputError("unknown or repeated query parameter " + name + "; expected " + knownNames);
             }
-            parameters.put(name, values.getFirst());
+            parameters.put(name, decodeUtf8(name, values.getFirst()));
         });
         return parameters;
+    }
+
+    /** Rejects a query or a body that the route has not parsed. Many clients send {@code {}} for no body. */
+    void rejectUnparsedInput() {
+        if (!queryParsed) {
+            var _ = parseQuery(List.of());
+        }
+        if (hasBody() && !bodyParsed && !new String(body, ISO_8859_1).matches("\\s*+(\\{\\s*+}|null)?\\s*+")) {
+            throw createInputError("this route takes no request body, got " + body.length + " bytes");
+        }
     }
 
     /** Returns an empty string if the client sent no key. */
@@ -103,6 +132,16 @@ public final class ApiRequest {
         String text = headers.findHeader(ApiHeaders.REQUEST_AGE_MS);
         int statedMs = text == null ? 0 : parseInteger(ApiHeaders.REQUEST_AGE_MS, text, 0, MAX_AGE_MS);
         return TimeUnit.MILLISECONDS.toNanos(statedMs) + System.nanoTime() - receivedNanos;
+    }
+
+    private static String decodeUtf8(String field, String bytes) {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw createInputError(field + " must be percent-encoded UTF-8");
+        }
     }
 
     private static ApiException createInputError(String detail) {

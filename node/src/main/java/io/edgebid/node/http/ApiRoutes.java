@@ -93,7 +93,7 @@ final class ApiRoutes {
         router.addLeaderRoute(GET, "/v1/machines", (_, call) -> call.setListMachines(true));
         router.addLeaderRoute(GET, "/v1/peers", (_, call) -> call.setListPeers(true));
         router.addLeaderRoute(DELETE, "/v1/sites/{id}", (request, call) -> call.setRemoveSiteId(request.parseId()));
-        router.addRoute(POST, "/v1/site/recover", (_, responder) -> recoverSite(responder));
+        router.addRoute(POST, "/v1/site/recover", this::recoverSite);
     }
 
     /** POST starts a drain, DELETE ends it, and each method answers with its progress. */
@@ -171,13 +171,15 @@ final class ApiRoutes {
         ClientRequest call = ClientRequest.newBuilder()
                 .setDryRun(ApiConversions.toSubmitTask(parseNewTask(request)))
                 .build();
+        request.rejectUnparsedInput();
         service.handleRequest(
                 call,
                 reply -> LeaderReplies.sendReply(
                         reply, _ -> ApiConversions.toDryRunAnswer(reply.getAnswer()), responder));
     }
 
-    private void recoverSite(Responder responder) {
+    private void recoverSite(ApiRequest request, Responder responder) {
+        request.rejectUnparsedInput();
         service.forceRecovery(result -> {
             if (result.recovered()) {
                 responder.sendJson(new RecoveryAnswer(result.detail()));

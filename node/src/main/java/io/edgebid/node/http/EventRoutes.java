@@ -36,6 +36,7 @@ final class EventRoutes {
         TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) ->
                 router.addRoute(GET, path + "/history", (request, responder) -> {
                     String taskId = idParser.apply(request);
+                    request.rejectUnparsedInput();
                     service.handleRequest(
                             ClientRequest.newBuilder()
                                     .setGetHistoryTaskId(taskId)
@@ -72,6 +73,7 @@ final class EventRoutes {
                 default -> throw new IllegalStateException("query parameter " + name + " has no parser");
             });
         }
+        request.rejectUnparsedInput();
         return query;
     }
 

@@ -39,7 +39,7 @@ final class IncomingRequest {
             @Nullable Role role,
             long contentLength) {
         this.headers = headers;
-        target = new QueryStringDecoder(
+        target = ApiRequest.splitTarget(
                 uri.startsWith("/") ? uri : ORIGIN_PATTERN.matcher(uri).replaceFirst("/"));
         Router.Match match = router.matchPath(target.rawPath());
         encodedId = match.encodedId();
@@ -51,6 +51,9 @@ final class IncomingRequest {
             rejection = responder -> responder
                     .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer")
                     .sendProblem(problem);
+        } else if (uri.contains("#")) {
+            // Netty would drop the rest of an id as a fragment.
+            reject(ProblemType.INVALID_REQUEST.createProblem("a # in the request target must be encoded as %23"));
         } else if (match.routesByMethod().isEmpty()) {
             reject(ProblemType.ROUTE_NOT_FOUND.createProblem("no route matches " + target.rawPath()));
         } else if (route == null) {

@@ -73,6 +73,7 @@ public final class Router {
         addRoute(method, template, (request, responder) -> {
             ClientRequest.Builder call = ClientRequest.newBuilder().setIdempotencyKey(request.parseIdempotencyKey());
             operationSetter.accept(request, call);
+            request.rejectUnparsedInput();
             ClientRequest sent = call.setAgeNanos(request.computeAgeNanos()).build();
             // The callback must not keep the request's headers and body.
             long firstSentNanos = System.nanoTime() - sent.getAgeNanos();

@@ -24,6 +24,7 @@ final class TaskListingSource implements PagedResponses.Source {
 
     TaskListingSource(ApiRequest request) {
         Map<String, String> query = request.parseQuery(List.of("after", "limit"));
+        request.rejectUnparsedInput();
         String limitText = query.get("limit");
         limit = limitText == null
                 ? Integer.MAX_VALUE

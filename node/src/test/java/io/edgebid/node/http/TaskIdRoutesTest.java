@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,6 +97,58 @@ class TaskIdRoutesTest {
                     .isEqualTo(400);
         }
         assertThat(server.requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE /v1/tasks/caf%E8",
+                "DELETE /v1/task?id=caf%E8",
+                "GET /v1/task/history?id=%C3",
+                "DELETE /v1/tasks/a#b"
+            })
+    void rejectsAnIdThatWouldBeAltered(String route) throws IOException {
+        assertThat(server.sendRequest(route, "").status()).isEqualTo(400);
+        assertThat(server.requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/v1/tasks/praça, praça",
+        "/v1/task?id=praça, praça",
+        "/v1/tasks/pra%C3%A7a, praça",
+        "/v1/task?id=a;, a;"
+    })
+    void readsAnIdAsItWasSent(String target, String expectedId) throws IOException {
+        server.sendRequest("DELETE " + target, "");
+
+        assertThat(server.requests.getFirst().getCancelTaskId()).isEqualTo(expectedId);
+    }
+
+    @Test
+    void rejectsAQueryOrBodyThatTheRouteDoesNotTake() throws IOException {
+        for (String route : List.of("POST /v1/tasks", "PUT /v1/tasks/a", "POST /v1/dry-run")) {
+            assertThat(server.sendRequest(route + "?dry_run=true", formatSubmission("a"))
+                            .body())
+                    .as(route)
+                    .contains("unknown or repeated query parameter dry_run");
+        }
+        for (String route : List.of(
+                "POST /v1/site/drain",
+                "DELETE /v1/tasks/a",
+                "POST /v1/site/recover",
+                "GET /v1/tasks/a/history",
+                "GET /v1/tasks",
+                "GET /v1/events")) {
+            assertThat(server.sendRequest(route, "{\"machine\": 2}").status())
+                    .as(route)
+                    .isEqualTo(400);
+            assertThat(server.sendRequest(route + "?machine=2", "").status())
+                    .as(route)
+                    .isEqualTo(400);
+        }
+        assertThat(server.requests).isEmpty();
+        assertThat(server.sendRequest("POST /v1/site/drain", "{ }").status()).isEqualTo(200);
     }
 
     private static String formatSubmission(String id) {
