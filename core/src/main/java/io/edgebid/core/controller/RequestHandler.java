@@ -284,7 +284,11 @@ final class RequestHandler {
     }
 
     private ClientReply removeSite(String siteId) {
-        if (context.isLocal(siteId) || !context.getDirectory().containsSite(siteId)) {
+        // A site that was down during the removal still has the tasks of an origin that has since left the directory.
+        boolean known = context.getDirectory().containsSite(siteId)
+                || context.getLedger().getReservations().isHosting(siteId)
+                || context.getLedger().findGrantedGeneration(siteId) != null;
+        if (context.isLocal(siteId) || !known) {
             return createInvalidReply("the site to remove must be another site of this city, got " + siteId);
         }
         long silenceNanos =
@@ -294,7 +298,7 @@ final class RequestHandler {
                     "site %s must be silent for %.0f ms before its removal, but has been for only %.0f ms"
                             .formatted(siteId, Timing.toMillis(REMOVAL_SILENCE), Timing.toMillis(silenceNanos)));
         }
-        components.grantor.removeSite(siteId);
+        components.grantor.removeSite(siteId, components.origin);
         components.host.removeSite(siteId);
         return views.describeSite();
     }

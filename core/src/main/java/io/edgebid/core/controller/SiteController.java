@@ -3,7 +3,6 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
-import io.edgebid.core.ledger.RestoredLedger;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
@@ -39,9 +38,6 @@ public final class SiteController {
     /** The same for the only worker that has not reported, which is probably the failed leader's. */
     private static final long LAST_REPORT_DELAY = Timing.fromMillis(2);
 
-    /** A restored ledger omits running executions. Until their workers' leases are over, the site ignores all input. */
-    private static final long RESTORE_DELAY = Timing.addDrift(Timing.WORKER_LEASE) + WORKER_REPORT_DELAY;
-
     /** More than one task needs in a transaction. */
     private static final int MAX_ATOMIC_MESSAGE_COUNT = 8;
 
@@ -51,7 +47,10 @@ public final class SiteController {
     private final SiteViews views;
     private final RequestHandler requestHandler;
     private final LeaderNotifier notifier;
-    private final boolean restored;
+
+    /** Null unless this term began with a ledger that may lack entries. */
+    private final @Nullable Reconciler reconciler;
+
     private final RequestInbox inbox = new RequestInbox();
     private final List<Runnable> deferredInputs = new ArrayList<>();
     private boolean started;
@@ -72,6 +71,7 @@ public final class SiteController {
             LongSupplier unixMillisClock) {
         this.context = context;
         this.quorum = quorum;
+        this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
@@ -79,8 +79,7 @@ public final class SiteController {
         raiseFormat();
         notifier.tick(quorum.getVoters());
         components.origin.expireReadiness(leaderContactNanos);
-        restored = RestoredLedger.hasUnknownWorkers(context.getLedger(), context.getSite());
-        context.schedule(restored ? RESTORE_DELAY : WORKER_REPORT_DELAY, this::start);
+        context.schedule(WORKER_REPORT_DELAY, this::start);
     }
 
     /** The request waits for an {@link #endBatch}, behind every other kind of input. */
@@ -97,10 +96,13 @@ public final class SiteController {
 
     public void handleWorkerReport(int node, WorkerReport report, long nowNanos) {
         advanceTime(nowNanos);
+        if (reconciler != null) {
+            reconciler.handleWorkerReport(report);
+        }
         components.models.handleReport(node, report);
         components.checkpoints.handleWorkerReport(node, report);
         endTransaction();
-        if (!started && !restored && components.workers.countUnreportedNodes() <= 1) {
+        if (!started && components.workers.countUnreportedNodes() <= 1) {
             context.schedule(LAST_REPORT_DELAY, this::start);
         }
     }
@@ -160,7 +162,7 @@ public final class SiteController {
         components.blobs.startCopies();
         if (started) {
             inbox.takeBatch(components.requests.getAdmission().isBacklogged(), entry -> {
-                requestHandler.handleRequest(entry.caller(), entry.request(), entry.firstSentNanos());
+                executeRequest(entry);
                 endTransaction();
             });
         }
@@ -170,6 +172,14 @@ public final class SiteController {
         } while (components.reclaimer.advance(this::endTransaction)
                 || components.requests.getAdmission().admitWaiting(this::endTransaction));
         components.eventQueries.reviewWaitingQueries();
+    }
+
+    private void executeRequest(RequestInbox.Entry entry) {
+        if (reconciler != null && context.isReconciling() && !entry.request().hasRemoveSiteId()) {
+            components.requests.sendReply(entry.caller(), reconciler.describeWait());
+        } else {
+            requestHandler.handleRequest(entry.caller(), entry.request(), entry.firstSentNanos());
+        }
     }
 
     /** Describes the site without confirming that this node still leads it. */
@@ -229,6 +239,9 @@ public final class SiteController {
     private void tick() {
         context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
         raiseFormat();
+        if (reconciler != null) {
+            reconciler.tick(components.grantor::isRemoved);
+        }
         components.supervisor.tick();
         endTransaction();
         components.blobs.tick(this::endTransaction);
@@ -265,7 +278,9 @@ public final class SiteController {
         }
         boolean stale = !components.router.isCurrent(components.peers.getPeer(site), envelope);
         for (SiteMessage message : envelope.getMessagesList()) {
-            dispatch(site, message, stale);
+            if (reconciler == null || reconciler.filterMessage(site, message)) {
+                dispatch(site, message, stale);
+            }
             endTransaction();
         }
     }
@@ -341,7 +356,7 @@ public final class SiteController {
         if (started) {
             input.run();
             endTransaction();
-        } else if (!restored) {
+        } else {
             deferredInputs.add(input);
         }
     }

@@ -124,9 +124,6 @@ public final class ExecutionSupervisor {
                 handleCompletion(node, status, report.getShuttingDown());
                 context.endTransaction();
             } else if (reservation == null) {
-                if (running) {
-                    workers.getCommittees().recordUnknownExecution();
-                }
                 commands.forgetExecution(node, status.getExecutionId());
             } else if (running) {
                 recorder.recordProgress(reservation, status);
@@ -356,6 +353,12 @@ public final class ExecutionSupervisor {
             commands.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
         } else if (executions.findProgress(reservation) != null) {
             return;
+        } else if (restarts.hasObsoleteEpoch(reservation)) {
+            // Lost entries may have ended this execution, so it must not start again. A live worker reports it in time.
+            if (workers.isAvailable(reservation.getMachine())
+                    && context.getObservedAge(Timing.NEVER) > Timing.WORKER_LEASE) {
+                suspend(reservation);
+            }
         } else if (workers.isAvailable(reservation.getMachine())
                 && SiteLeases.allowsStart(context, siteLeases, reservation)) {
             commands.startExecution(assignments.createStart(reservation));

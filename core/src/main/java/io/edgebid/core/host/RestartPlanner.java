@@ -48,6 +48,10 @@ final class RestartPlanner {
 
     /** Gives the task an execution, on another machine if need be, or returns it if it cannot run here. It may also have to wait. */
     void assignExecution(Reservation.Builder reservation) {
+        if (hasObsoleteEpoch(reservation)) {
+            reservation.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
+            return;
+        }
         boolean fits = workers.supportsTask(
                         reservation.getMachine(),
                         Checkpoints.describeRequirements(reservation.getSpec(), reservation.getCheckpoint()))
@@ -72,6 +76,15 @@ final class RestartPlanner {
             evictedHoldIds.remove(reservation.getHoldId());
             reservation.setExecutionId(context.generateId()).setStartCount(reservation.getStartCount() + 1);
         }
+    }
+
+    /**
+     * Returns whether lost entries may have used the reservation's next tokens. Its execution may run on, but another needs
+     * a new epoch, under which the origin resumes a suspended task.
+     */
+    boolean hasObsoleteEpoch(ReservationOrBuilder reservation) {
+        return context.isLocal(reservation.getOrigin())
+                && reservation.getEpoch() <= context.getLedger().getTasks().getMinimumEpoch();
     }
 
     void handleEvictionRefusal(Reservation reservation) {

@@ -216,6 +216,10 @@ public final class LeaderContext {
     /** Tells an origin that its attempt has no reservation here. A deposed leader could be wrong about that. */
     public void sendGone(String origin, Attempt attempt) {
         requireLeadership();
+        if (reconciling && !isLocal(origin)) {
+            // An execution that the ledger has lost may still run for that attempt.
+            return;
+        }
         send(
                 origin,
                 SiteMessage.newBuilder()

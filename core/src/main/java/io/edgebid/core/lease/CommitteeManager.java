@@ -3,7 +3,6 @@ package io.edgebid.core.lease;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Committees;
 import io.edgebid.core.model.Formats;
-import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Committee;
 import io.edgebid.core.proto.CommitteeMember;
@@ -38,7 +37,6 @@ public final class CommitteeManager {
     private final Set<Integer> retiredNodes = new HashSet<>();
 
     private long highestReportedId;
-    private long unknownExecutionNanos = Timing.NEVER;
 
     CommitteeManager(LeaderContext context, Map<Integer, WorkerSession> sessionsByNode) {
         this.context = context;
@@ -56,21 +54,9 @@ public final class CommitteeManager {
         }
     }
 
-    /** Notes that a worker runs an execution that the ledger does not have. */
-    public void recordUnknownExecution() {
-        unknownExecutionNanos = context.getNowNanos();
-    }
-
-    /**
-     * Returns false while executions that a forced recovery has lost may still run. Their tasks would start again beside
-     * them. Each worker reports them or loses its lease within the first lease of the term.
-     */
+    /** Returns false while executions that the ledger has lost may still run. Their tasks would start again beside them. */
     boolean allowsStarts() {
-        CommitteeState state = getState();
-        return !state.hasCurrent()
-                || context.getLedger().getGroupEpoch() - state.getGroupEpoch() < Quorum.FORCED_EPOCH_STEP
-                || (context.getObservedAge(Timing.NEVER) > Timing.addDrift(Timing.WORKER_LEASE)
-                        && context.getAge(unknownExecutionNanos) > WorkerLeases.REPORT_TIMEOUT);
+        return !context.isReconciling();
     }
 
     /** Returns whether the process that holds the node's worker lease can have a fallback lease. */
@@ -94,6 +80,7 @@ public final class CommitteeManager {
         if (!getState().hasPrevious()) {
             replaceIfOutdated();
         }
+        // A leader of release 0.4.0 takes a much lower one for a forced recovery.
         long groupEpoch = context.getLedger().getGroupEpoch();
         if (getState().hasCurrent() && getState().getGroupEpoch() != groupEpoch && allowsStarts()) {
             writeState(getState().toBuilder().setGroupEpoch(groupEpoch));

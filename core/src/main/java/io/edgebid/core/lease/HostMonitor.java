@@ -26,6 +26,7 @@ final class HostMonitor {
         long contactStartNanos;
         long replyNanos = Timing.NEVER;
         long silenceNanos;
+        long historyId;
         long grantExpiryNanos = Long.MAX_VALUE;
     }
 
@@ -80,10 +81,26 @@ final class HostMonitor {
         }
         state.replyNanos = context.getNowNanos();
         state.silenceNanos = reply.getSilenceNanos();
+        state.historyId = Math.max(state.historyId, reply.getHistoryId());
         if (reply.getRevoked()) {
             state.grantExpiryNanos = Math.min(
                     state.grantExpiryNanos, context.getNowNanos() + Timing.addDrift(reply.getRemainingNanos()));
         }
+    }
+
+    /** Returns whether the witness has lost entries, and has not stored this generation since. */
+    boolean needsConfirmation(Peer witness) {
+        return witness.getHistoryId() != 0 && witness.getHistoryId() > getWitnessState(witness.getId()).historyId;
+    }
+
+    /** Returns the history id with which the current output confirms this generation to the witness, or 0 if none is due. */
+    long confirmHistory(Peer witness) {
+        if (!needsConfirmation(witness)) {
+            return 0;
+        }
+        // A deposed leader would not know of its successor's revocation.
+        context.requireLeadership();
+        return witness.getHistoryId();
     }
 
     boolean isSuspected() {
@@ -116,10 +133,27 @@ final class HostMonitor {
 
     /** Returns whether no grant of the revoked generation, from the origin or from a majority, can be in force. */
     boolean areGrantsOver(Generation generation) {
-        Predicate<String> isOver = witness -> getWitnessState(witness).grantExpiryNanos <= context.getNowNanos();
-        return context.getAge(grantNanos) > Timing.addDrift(Timing.SITE_LEASE)
+        // A site that has left the directory is stopped for good.
+        Predicate<String> isOver = witness -> getWitnessState(witness).grantExpiryNanos <= context.getNowNanos()
+                || !context.getDirectory().containsSite(witness);
+        return areOwnGrantsOver()
                 && Majority.isSatisfied(generation.getWitnessesList(), isOver)
                 && Majority.isSatisfied(generation.getPreviousWitnessesList(), isOver);
+    }
+
+    /**
+     * Returns whether the host replies again and has handed over every task, so that its witnesses no longer matter. It then
+     * has nothing to run under the revoked generation, or learns that at once.
+     */
+    boolean hasHandedOver() {
+        return areOwnGrantsOver()
+                && !context.getLedger().getTasks().hasTasksAt(host.getId())
+                && context.getAge(host.getReceiptNanos()) < Timing.REPLY_TIMEOUT
+                && host.getSilenceNanos(context.getNowNanos()) == 0;
+    }
+
+    private boolean areOwnGrantsOver() {
+        return context.getAge(grantNanos) > Timing.addDrift(Timing.SITE_LEASE);
     }
 
     long getLinkSilence() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LeaseRequest;
@@ -19,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +108,10 @@ public final class SiteLeaseGrantor {
         return generation != null && generation.getOriginLeaseId() != placement.getOriginLeaseId();
     }
 
-    /** Returns a grant to send with the current output, or null if the host has no generation in force. */
+    /**
+     * Returns a grant to send with the current output, or null if the host has no generation in force. While this site
+     * reconciles, the grant has no start, so nothing runs under it.
+     */
     public @Nullable LeaseGrant createGrant(String host) {
         Generation generation = context.getLedger().findGrantedGeneration(host);
         if (generation == null || generation.getRevoked()) {
@@ -118,7 +121,7 @@ public final class SiteLeaseGrantor {
         HostMonitor monitor = getMonitor(host);
         return LeaseGrant.newBuilder()
                 .setLease(toLeaseId(generation))
-                .setStart(monitor.recordGrant())
+                .setStart(context.isReconciling() ? LeaderTime.getDefaultInstance() : monitor.recordGrant())
                 .setOriginLeaseId(
                         generation.getOriginLeaseId() != 0 && monitor.tryGrantOriginLease()
                                 ? generation.getOriginLeaseId()
@@ -183,6 +186,7 @@ public final class SiteLeaseGrantor {
             if (generation.getRevoked()) {
                 continueRevocation(generation, listener);
             } else if (!monitor.isSuspected() || !context.getLedger().getTasks().hasTasksAt(host)) {
+                confirmGeneration(generation);
                 witnessSelector.reviseWitnesses(generation);
             } else if (monitor.isRevocationJustified(generation)) {
                 askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true)));
@@ -193,18 +197,33 @@ public final class SiteLeaseGrantor {
         }
     }
 
-    /** Stops waiting for a site that an operator has declared permanently stopped, as a host and as a witness. */
-    public void removeSite(String site) {
-        Predicate<String> isOther = witness -> !witness.equals(site);
+    /**
+     * Stops waiting for a host that an operator has declared stopped, and replaces that site as a witness. It may come back, as
+     * in a restore. So its own lease is still revoked, and a host that has not learned of the replacement may still use it.
+     */
+    public void removeSite(String site, Listener listener) {
+        witnessSelector.excludeSite(site);
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
-            Generation.Builder changed = generation.toBuilder().clearWitnesses().clearPreviousWitnesses();
             if (generation.getSite().equals(site)) {
-                changed.setRevoked(true);
-            } else {
-                generation.getWitnessesList().stream().filter(isOther).forEach(changed::addWitnesses);
-                generation.getPreviousWitnessesList().stream().filter(isOther).forEach(changed::addPreviousWitnesses);
+                askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true)));
+                listener.onLeaseOver(site);
+            } else if (!generation.getRevoked()) {
+                witnessSelector.reviseWitnesses(generation);
             }
-            writeGeneration(changed);
+        }
+    }
+
+    /** Returns whether an operator has declared the site stopped in this term, and it has been silent since. */
+    public boolean isRemoved(String site) {
+        return witnessSelector.isExcluded(peers.getPeer(site));
+    }
+
+    /** Tells each witness that has lost entries that the generation is still in force. */
+    private void confirmGeneration(Generation generation) {
+        HostMonitor monitor = getMonitor(generation.getSite());
+        if (generation.getWitnessesList().stream().map(peers::getPeer).anyMatch(monitor::needsConfirmation)
+                && monitor.tryStartQuery()) {
+            askWitnesses(generation);
         }
     }
 
@@ -221,7 +240,7 @@ public final class SiteLeaseGrantor {
     private void continueRevocation(Generation generation, Listener listener) {
         String host = generation.getSite();
         HostMonitor monitor = getMonitor(host);
-        if (monitor.areGrantsOver(generation)) {
+        if (monitor.areGrantsOver(generation) || monitor.hasHandedOver()) {
             listener.onLeaseOver(host);
             context.write(LedgerRecord.newBuilder().setRemoveGrantedGenerationSite(host));
             monitorsByHost.remove(host);
@@ -231,13 +250,14 @@ public final class SiteLeaseGrantor {
     }
 
     private void askWitnesses(Generation generation) {
-        WitnessRequest request = WitnessRequest.newBuilder()
-                .setLease(toLeaseId(generation))
-                .setRevoke(generation.getRevoked())
-                .build();
-        listWitnesses(generation)
-                .forEach(witness ->
-                        context.send(witness, SiteMessage.newBuilder().setWitnessRequest(request)));
+        for (String witness : listWitnesses(generation)) {
+            WitnessRequest.Builder request =
+                    WitnessRequest.newBuilder().setLease(toLeaseId(generation)).setRevoke(generation.getRevoked());
+            if (!generation.getRevoked()) {
+                request.setHistoryId(getMonitor(generation.getSite()).confirmHistory(peers.getPeer(witness)));
+            }
+            context.send(witness, SiteMessage.newBuilder().setWitnessRequest(request));
+        }
     }
 
     private void sendGrant(String host) {

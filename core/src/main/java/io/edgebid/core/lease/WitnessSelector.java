@@ -7,8 +7,10 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LedgerRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,20 @@ final class WitnessSelector {
 
     private final LeaderContext context;
     private final PeerTable peers;
+    private final Map<String, Long> removalNanosBySite = new HashMap<>();
 
     WitnessSelector(LeaderContext context, PeerTable peers) {
         this.context = context;
         this.peers = peers;
+    }
+
+    /** Makes the site no witness until it is heard again. */
+    void excludeSite(String site) {
+        removalNanosBySite.put(site, context.getNowNanos());
+    }
+
+    boolean isExcluded(Peer peer) {
+        return peer.getReceiptNanos() < removalNanosBySite.getOrDefault(peer.getId(), Long.MIN_VALUE);
     }
 
     /** Returns three witnesses, or one or none in a smaller city: a majority of two would need both. */
@@ -63,17 +75,21 @@ final class WitnessSelector {
     }
 
     private boolean isOutdated(Generation generation) {
-        if (generation.getWitnessesCount() == 0) {
-            return peers.getCandidates().stream()
-                    .anyMatch(peer -> !peer.getId().equals(generation.getSite())
-                            && context.getAge(peer.getReceiptNanos()) < Timing.SITE_LEASE_RENEWAL_INTERVAL);
-        }
         for (String witness : generation.getWitnessesList()) {
-            if (!context.getDirectory().containsSite(witness)) {
+            if (!context.getDirectory().containsSite(witness) || isExcluded(peers.getPeer(witness))) {
                 return !peers.getCandidates().isEmpty();
             }
         }
-        return false;
+        if (generation.getWitnessesCount() == WITNESS_COUNT) {
+            return false;
+        }
+        long liveCount = peers.getCandidates().stream()
+                .filter(peer -> !peer.getId().equals(generation.getSite())
+                        && peer.getReceiptNanos() != Timing.NEVER
+                        && !peers.isSilent(peer)
+                        && !isExcluded(peer))
+                .count();
+        return liveCount >= (generation.getWitnessesCount() == 0 ? 1 : WITNESS_COUNT);
     }
 
     /** Until the host acknowledges the new set, a revocation needs both. */
@@ -103,7 +119,10 @@ final class WitnessSelector {
                     peers.isSilent(peer),
                     !district.isEmpty() && district.equals(originDistrict),
                     !district.isEmpty() && districts.contains(district));
-            if (penalty < bestPenalty && !peer.getId().equals(host) && !chosen.contains(peer.getId())) {
+            if (penalty < bestPenalty
+                    && !peer.getId().equals(host)
+                    && !chosen.contains(peer.getId())
+                    && !isExcluded(peer)) {
                 best = peer;
                 bestPenalty = penalty;
             }

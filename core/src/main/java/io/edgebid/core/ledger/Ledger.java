@@ -1,6 +1,7 @@
 package io.edgebid.core.ledger;
 
 import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -16,6 +17,7 @@ import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.RowBlockHeader;
+import io.edgebid.core.proto.WitnessedLease;
 import io.edgebid.core.proto.WorkerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +64,7 @@ public final class Ledger {
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
+    private final Map<List<String>, WitnessedLease> witnessedLeases = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
     private ProcessNodes processNodes = ProcessNodes.getDefaultInstance();
@@ -69,6 +72,7 @@ public final class Ledger {
     private long term;
     private long minimumTerm;
     private long groupEpoch;
+    private long reconciledGroupEpoch;
     private long changeCount;
     private boolean loading = true;
 
@@ -86,6 +90,7 @@ public final class Ledger {
         this.term = counters.getTerm();
         this.minimumTerm = counters.getMinimumTerm();
         this.groupEpoch = counters.getGroupEpoch();
+        this.reconciledGroupEpoch = counters.getReconciledGroupEpoch();
         this.changeCount = counters.getChangeCount();
     }
 
@@ -123,7 +128,8 @@ public final class Ledger {
     }
 
     public void startTerm(long newGroupEpoch) {
-        term = Math.max(term, minimumTerm) + (newGroupEpoch == groupEpoch ? 1 : RECOVERY_TERM_GAP);
+        term = Math.max(Math.max(term, minimumTerm), GroupEpochs.getHistoryId(newGroupEpoch))
+                + (newGroupEpoch == groupEpoch ? 1 : RECOVERY_TERM_GAP);
         groupEpoch = newGroupEpoch;
     }
 
@@ -159,6 +165,10 @@ public final class Ledger {
             case PUT_HELD_GENERATION ->
                 heldGenerations.put(record.getPutHeldGeneration().getSite(), record.getPutHeldGeneration());
             case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
+            case PUT_WITNESSED_LEASE ->
+                witnessedLeases.put(
+                        toSitePair(record.getPutWitnessedLease().getLease()), record.getPutWitnessedLease());
+            case PUT_RECONCILED_GROUP_EPOCH -> reconciledGroupEpoch = record.getPutReconciledGroupEpoch();
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
@@ -170,11 +180,7 @@ public final class Ledger {
             case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
-            case PUT_LATE_RESULT,
-                    REMOVE_LATE_RESULT_EXECUTION_ID,
-                    PUT_RECONCILED_GROUP_EPOCH,
-                    PUT_WITNESSED_LEASE,
-                    CHANGE_NOT_SET ->
+            case PUT_LATE_RESULT, REMOVE_LATE_RESULT_EXECUTION_ID, CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
     }
@@ -196,6 +202,16 @@ public final class Ledger {
     /** Returns a number that rises with each recovery without a quorum. */
     public long getGroupEpoch() {
         return groupEpoch;
+    }
+
+    /** See {@link GroupEpochs}. */
+    public long getHistoryId() {
+        return GroupEpochs.getHistoryId(groupEpoch);
+    }
+
+    /** Returns whether entries may have been lost, and no leader has yet waited out the executions that they named. */
+    public boolean mayLackEntries() {
+        return getHistoryId() != GroupEpochs.getHistoryId(reconciledGroupEpoch);
     }
 
     public CommitteeState getCommitteeState() {
@@ -281,6 +297,12 @@ public final class Ledger {
         return revoked != null && revoked.getGenerationId() >= lease.getGenerationId();
     }
 
+    /** Returns the history in which the origin last confirmed the lease to this site, as a witness; 0 if it never has. */
+    public long getWitnessedHistoryId(LeaseId lease) {
+        WitnessedLease witnessed = witnessedLeases.get(toSitePair(lease));
+        return witnessed != null && witnessed.getLease().equals(lease) ? witnessed.getHistoryId() : 0;
+    }
+
     private void setFormatVersion(int version) {
         if (version < 1 || version > FORMAT_VERSION) {
             throw new IllegalStateException(
@@ -309,6 +331,7 @@ public final class Ledger {
                 .setTerm(term)
                 .setMinimumTerm(minimumTerm)
                 .setGroupEpoch(groupEpoch)
+                .setReconciledGroupEpoch(reconciledGroupEpoch)
                 .setChangeCount(changeCount)
                 .setEventHorizon(events.getHorizon())
                 .setMinimumEpoch(tasks.getMinimumEpoch())
@@ -338,6 +361,9 @@ public final class Ledger {
         heldGenerations
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutHeldGeneration(row)));
+        witnessedLeases
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWitnessedLease(row)));
         revocations
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutRevocation(row)));

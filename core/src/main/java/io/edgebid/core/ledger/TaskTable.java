@@ -164,9 +164,9 @@ public final class TaskTable {
         return released.getOldestKey();
     }
 
-    /** Returns the highest epoch of any removed task. A reused id starts above it, so its tokens never go back. */
+    /** Returns the highest epoch of any removed or lost task. A reused id starts above it, so its tokens never go back. */
     public long getEpochFloor() {
-        return epochFloor;
+        return Math.max(epochFloor, minimumEpoch);
     }
 
     /** Returns the lowest epoch under which a task may run. */

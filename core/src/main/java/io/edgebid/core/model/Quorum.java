@@ -4,8 +4,6 @@ import java.util.List;
 
 /** The voters of a site, as one of its nodes sees them. */
 public interface Quorum {
-    /** A forced recovery raises the group epoch by this much, above the groups that the unreachable nodes may have founded meanwhile. */
-    int FORCED_EPOCH_STEP = 16;
     /** Returns the voters' node indexes in ascending order. */
     List<Integer> getVoters();
 

@@ -84,6 +84,7 @@ public final class EnvelopeRouter {
                 .setLeader(context.getNode().index())
                 .addAllVoters(voters.get())
                 .setFormatVersion(context.getLedger().getFormatVersion())
+                .setHistoryId(context.getLedger().getHistoryId())
                 .setRadiusNanos(peers.getOwnRadiusNanos());
         messages.drain((site, siteMessages) -> {
             context.setTime(clock.getAsLong());

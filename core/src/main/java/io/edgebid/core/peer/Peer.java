@@ -25,6 +25,7 @@ public final class Peer {
     private int leader;
     private long radiusNanos;
     private int formatVersion;
+    private long historyId;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
     private long receiptNanos = Timing.NEVER;
     private long unansweredSinceNanos = Timing.NEVER;
@@ -94,6 +95,11 @@ public final class Peer {
     /** Returns whether the site has said that it understands what ledger format {@code version} added to the protocol. */
     public boolean hasFormat(int version) {
         return formatVersion >= version;
+    }
+
+    /** Returns 0 unless the site has said that it has lost entries, as in a restore. */
+    public long getHistoryId() {
+        return historyId;
     }
 
     int getFormatVersion() {
@@ -174,6 +180,7 @@ public final class Peer {
             receivedSequenceNumber = 0;
             gapReported = envelope.getGapSeen();
             formatVersion = envelope.getFormatVersion();
+            historyId = envelope.getHistoryId();
             radiusNanos = envelope.getRadiusNanos();
             latestTime = sent;
             receiptNanos = nowNanos;

@@ -16,14 +16,14 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.node.config.ShutdownTimeouts;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.Platform;
+import io.edgebid.node.proto.LogSource;
+import io.edgebid.node.replication.LogSources;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
-import io.edgebid.node.runtime.SiteRestore;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 /** One node: a disk that lasts, and the successive processes that run the production {@link Node} on it. */
 public final class SimulatedNode {
     private static final NodeStatus DEAD_STATUS = new NodeStatus(NodeHealth.Reason.NO_LEADER, false, false, false);
+    private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
     private static final long MAX_BOOT_DELAY_NANOS = Timing.fromMillis(500);
 
     private final SimulatedCity city;
@@ -161,12 +162,12 @@ public final class SimulatedNode {
         backup = disk.copyFiles();
     }
 
-    /** Starts a new process on the saved disk, as after an operator's restore at {@code time}. */
-    public void restoreBackup(Instant time) throws IOException {
+    /** Starts a new process on the saved disk, as after an operator's restore. */
+    public void restoreBackup() throws IOException {
         reportEvent("restore");
         process.exit();
         disk = backup.copyFiles();
-        SiteRestore.rewriteLog(disk, settings.directory().getSite(getId().site()), InstantSource.fixed(time));
+        LogSources.markLog(disk, LogSource.LOG_SOURCE_RESTORED);
         restart(DiskState.INTACT);
     }
 
@@ -255,6 +256,7 @@ public final class SimulatedNode {
                     clockNanos -> loop.toVirtualNanos(clockNanos) / 1000,
                     city.getCollector().createSink(getId(), loop));
             Platform platform = new Platform(loop, this, disk, random.split(), this::handleFatalError)
+                    .withWallClock(() -> START_TIME.plusNanos(loop.getVirtualNanos()))
                     .withRecoverableErrorHandler(this::handleRecoverableError);
             node = new Node(settings, platform, processModel.createExecutor(loop, random), recorder);
             loop.dispatch(() -> loop.block(bootDelayNanos + 1));

@@ -14,7 +14,6 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,7 +184,7 @@ class BlobStorageTest extends AbstractCheckpointTest {
         chunks.stopCapture();
 
         city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
-        follower.restoreBackup(Instant.parse("2026-01-01T00:00:00Z"));
+        follower.restoreBackup();
         RecordedExecution restored = awaitNextExecution(
                 () -> city.listNodes(ORIGIN).stream()
                         .filter(node -> !node.equals(follower))

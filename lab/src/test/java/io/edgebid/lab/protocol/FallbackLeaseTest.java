@@ -16,7 +16,6 @@ import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.Transmission;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -235,7 +234,7 @@ class FallbackLeaseTest extends AbstractProtocolTest {
         cutPower(0, 1, 2, 3, 4);
         city.advanceMillis(7000);
 
-        city.getNode(ORIGIN, 0).restoreBackup(Instant.parse("2030-01-01T00:00:00Z"));
+        city.getNode(ORIGIN, 0).restoreBackup();
         city.getNode(ORIGIN, 1).restart(DiskState.EMPTY);
         city.getNode(ORIGIN, 0).forceRecovery(_ -> {});
         city.advanceMillis(10_000);

@@ -14,7 +14,6 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreTest {
     private static final String RESTORED = "restored";
     private static final List<String> SITES = List.of(RESTORED, "b", "c");
-    private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
 
     private final Map<String, String> originsByTask = new LinkedHashMap<>();
     private CityFixture city;
@@ -114,7 +112,7 @@ class RestoreTest {
         long expectedToken = city.submitTask(RESTORED, createTask("later")).getFencingToken();
 
         city.listNodes(RESTORED).forEach(node -> node.restart(DiskState.INTACT));
-        voter.restoreBackup(START_TIME);
+        voter.restoreBackup();
         city.advanceMillis(15_000);
 
         assertThat(city.getTask(RESTORED, "later").getFencingToken()).isEqualTo(expectedToken + 1);
@@ -145,7 +143,7 @@ class RestoreTest {
 
         city.isolateNode(city.getNode(RESTORED, 3));
         for (SimulatedNode voter : voters) {
-            voter.restoreBackup(START_TIME);
+            voter.restoreBackup();
         }
         city.runUntil(() -> city.getSimulation().findLeader(RESTORED).isPresent(), 3000);
         ClientReply early = city.awaitReply(
@@ -202,7 +200,7 @@ class RestoreTest {
             }
         }
         for (SimulatedNode node : city.listNodes(RESTORED)) {
-            node.restoreBackup(START_TIME.plusMillis((long) city.getTimeMillis()));
+            node.restoreBackup();
         }
         city.advanceMillis(20_000);
     }

@@ -1,10 +1,11 @@
 package io.edgebid.node.replication;
 
-import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Site;
 import io.edgebid.node.proto.Fence;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogPosition;
+import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.PeerStatus;
@@ -93,19 +94,23 @@ final class GroupRecovery {
         List<Integer> missingNodes =
                 nodes.stream().filter(node -> !isPresent(node)).toList();
         nodes.removeAll(missingNodes);
-        if (!isFounder() || isBlocked(missingNodes, nowNanos)) {
+        SiteDisks disks = new SiteDisks(local, peers);
+        if (!isFounder() || isBlocked(missingNodes, disks, nowNanos)) {
             proposer = null;
             stallStartNanos = nowNanos;
             return;
         }
-        if (!local.getFence().getNodesList().containsAll(nodes) || peers.hasStatus(this::hasCompetingFence)) {
+        boolean entriesLost = disks.mayLackEntries() || findObstacle(missingNodes, disks) != null;
+        if (!local.getFence().getNodesList().containsAll(nodes)
+                || peers.hasStatus(this::hasCompetingFence)
+                || (entriesLost && !isNewHistory(local.getFence().getGroup()))) {
             proposer = null;
         }
         if (isProposing() && nodes.stream().allMatch(this::hasAcceptedFence)) {
             foundGroup(nodes);
         } else if (nowNanos - stallStartNanos > STALL_TIMEOUT_NANOS
                 || (!isProposing() && isDiscoveryComplete(nowNanos) && !hasLiveQuorum())) {
-            proposeFence(nodes);
+            proposeFence(nodes, entriesLost, disks.hasNewestLog(LogSource.LOG_SOURCE_RESTORED));
         }
     }
 
@@ -149,16 +154,42 @@ final class GroupRecovery {
                                                 < local.getId().index()));
     }
 
-    private boolean isBlocked(List<Integer> missingNodes, long nowNanos) {
-        boolean blocked = !isForced() && (!missingNodes.isEmpty() || isLogOutdated());
-        if (blocked && nowNanos - lastWarningNanos > WARNING_PERIOD_NANOS) {
+    private boolean isBlocked(List<Integer> missingNodes, SiteDisks disks, long nowNanos) {
+        String obstacle = isForced() ? null : findObstacle(missingNodes, disks);
+        if (obstacle != null && nowNanos - lastWarningNanos > WARNING_PERIOD_NANOS) {
             lastWarningNanos = nowNanos;
             LOGGER.warn(
-                    "{} has no quorum and waits for {}; after a permanent loss, run 'edgebid site recover'",
+                    "{} has no quorum and {}; after a permanent loss, run 'edgebid site recover'",
                     local.getId(),
-                    missingNodes.isEmpty() ? "a node with the committed log" : "nodes " + missingNodes);
+                    obstacle);
         }
-        return blocked;
+        return obstacle != null;
+    }
+
+    /** Returns why this node's log may lack a committed entry, unless an operator has accepted that by restoring it. */
+    private @Nullable String findObstacle(List<Integer> missingNodes, SiteDisks disks) {
+        return (!missingNodes.isEmpty() || isLogOutdated())
+                ? "waits for " + (missingNodes.isEmpty() ? "a node with the committed log" : "nodes " + missingNodes)
+                : findDiskObstacle(disks);
+    }
+
+    private @Nullable String findDiskObstacle(SiteDisks disks) {
+        if (!local.getStore().getPosition().hasGroup()
+                && !disks.listAbsentNodes().isEmpty()) {
+            // Any of them may have been a voter since the first three lost their disks.
+            return "no log, and waits for nodes %s, which may have one".formatted(disks.listAbsentNodes());
+        }
+        if (disks.mayLackEntries() && !disks.isNewestLogRestored()) {
+            return "may lack committed entries, since the disks of nodes %s are empty or copied"
+                    .formatted(disks.listUntrustedVoters());
+        }
+        return null;
+    }
+
+    private boolean isNewHistory(GroupId group) {
+        return GroupEpochs.getHistoryId(group.getEpoch())
+                > GroupEpochs.getHistoryId(
+                        local.getStore().getPosition().getGroup().getEpoch());
     }
 
     private boolean isLogOutdated() {
@@ -182,7 +213,7 @@ final class GroupRecovery {
         return liveCount > voters.size() / 2;
     }
 
-    private void proposeFence(SequencedSet<Integer> nodes) {
+    private void proposeFence(SequencedSet<Integer> nodes, boolean entriesLost, boolean restored) {
         LogPosition position = local.getStore().getPosition();
         long highestEpoch = Stream.concat(
                         streamFences().map(Fence::getGroup),
@@ -191,9 +222,12 @@ final class GroupRecovery {
                                 local.getCommitPoint().getPosition().getGroup()))
                 .mapToLong(GroupId::getEpoch)
                 .reduce(0, Math::max);
+        if (entriesLost) {
+            highestEpoch = GroupEpochs.startHistory(highestEpoch, local.getUnixMillis(), restored);
+        }
         local.acceptFence(Fence.newBuilder()
                 .setGroup(GroupId.newBuilder()
-                        .setEpoch(highestEpoch + (isForced() ? Quorum.FORCED_EPOCH_STEP : 1))
+                        .setEpoch(highestEpoch + 1)
                         .setNonce(local.getRandom().nextLong()))
                 .setPosition(position)
                 .addAllNodes(nodes)
@@ -222,6 +256,12 @@ final class GroupRecovery {
                 local.getId(),
                 local.getFence().getGroup().getEpoch(),
                 voters);
+        if (isNewHistory(local.getFence().getGroup())) {
+            LOGGER.warn(
+                    "{} continues from a log that may lack committed entries: the site serves nothing until the executions"
+                            + " that it has forgotten have stopped, and raises its fencing tokens",
+                    local.getId());
+        }
         local.foundGroup(voters.stream().map(this::getMember).toList());
         searching = false;
     }

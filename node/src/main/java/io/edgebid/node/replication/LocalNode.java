@@ -9,6 +9,7 @@ import io.edgebid.node.proto.Fence;
 import io.edgebid.node.proto.GroupFileRecord;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogPosition;
+import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.PeerStatus;
@@ -39,6 +40,8 @@ final class LocalNode {
     private @Nullable RaftMember member;
     private Fence fence = Fence.getDefaultInstance();
     private CommitPoint commitPoint = CommitPoint.getDefaultInstance();
+    private LogSource source = LogSource.LOG_SOURCE_ORIGINAL;
+    private LogPosition sourcePosition = LogPosition.getDefaultInstance();
     private List<Integer> voters;
     private List<Integer> otherNodes;
     private long withdrawnUntilNanos = Long.MIN_VALUE;
@@ -77,6 +80,11 @@ final class LocalNode {
         fence = record.getFence();
         if (record.getCommitPoint().hasPosition()) {
             setCommitPoint(record.getCommitPoint());
+        }
+        source = record.getSource();
+        sourcePosition = record.hasSourcePosition() ? record.getSourcePosition() : store.getPosition();
+        if (source != LogSource.LOG_SOURCE_ORIGINAL && !record.hasSourcePosition()) {
+            saveGroupRecord();
         }
     }
 
@@ -190,6 +198,8 @@ final class LocalNode {
         store.saveGroupRecord(GroupFileRecord.newBuilder()
                 .setFence(fence)
                 .setCommitPoint(commitPoint)
+                .setSource(getLogSource())
+                .setSourcePosition(sourcePosition)
                 .build());
     }
 
@@ -199,17 +209,27 @@ final class LocalNode {
     }
 
     void sendStatus(Endpoint recipient, PeerStatus.Request request) {
+        sendMessage(
+                recipient,
+                ReplicationMessage.newBuilder().setStatus(describeStatus().setRequest(request)));
+    }
+
+    PeerStatus.Builder describeStatus() {
         PeerStatus.Builder status = PeerStatus.newBuilder()
-                .setRequest(request)
                 .setHasLeader(hasLeader())
                 .setWithdrawn(isWithdrawn())
                 .setPosition(store.getPosition())
+                .setSource(getLogSource())
                 .setFence(fence)
                 .setCommitPoint(commitPoint);
-        if (member != null) {
-            status.setGroup(member.getGroup());
-        }
-        sendMessage(recipient, ReplicationMessage.newBuilder().setStatus(status));
+        return member == null ? status : status.setGroup(member.getGroup());
+    }
+
+    /** A log that has changed since it was marked came from a leader, or has founded a group. */
+    private LogSource getLogSource() {
+        return store.getPosition().hasGroup() && store.getPosition().equals(sourcePosition)
+                ? source
+                : LogSource.LOG_SOURCE_ORIGINAL;
     }
 
     void sendMessage(Endpoint recipient, ReplicationMessage.Builder message) {
@@ -274,6 +294,10 @@ final class LocalNode {
 
     Replica getReplica() {
         return replica;
+    }
+
+    long getUnixMillis() {
+        return platform.wallClock().millis();
     }
 
     RandomGenerator getRandom() {

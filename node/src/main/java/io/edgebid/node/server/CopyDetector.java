@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -28,11 +29,9 @@ record CopyDetector(Path directory) {
         if (!Files.exists(getTimeFile())) {
             return false;
         }
-        if (!Files.exists(getStampFile())) {
-            return true;
-        }
-        String recordedTime = Files.readString(getTimeFile());
-        return !recordedTime.equals(readChangeTime()) && !hasOriginalFiles(recordedTime);
+        Instant recordedTime = readRecordedTime();
+        return !Files.exists(getStampFile())
+                || (!recordedTime.equals(readChangeTime()) && !hasOriginalFiles(recordedTime));
     }
 
     /** A crash in between leaves no recorded time, so that the original is not taken for a copy. */
@@ -43,7 +42,7 @@ record CopyDetector(Path directory) {
         Files.createSymbolicLink(getLinkFile(), getStampFile().getFileName());
         SecretFiles.writeSecret(getStampFile(), UUID.randomUUID() + "\n");
         syncPath(getStampFile());
-        SecretFiles.writeSecret(getTimeFile(), readChangeTime());
+        SecretFiles.writeSecret(getTimeFile(), readChangeTime() + "\n");
         syncPath(directory);
     }
 
@@ -53,13 +52,15 @@ record CopyDetector(Path directory) {
         }
     }
 
-    private boolean hasOriginalFiles(String recordedTime) throws IOException {
-        Instant renewalTime;
+    private Instant readRecordedTime() throws IOException {
         try {
-            renewalTime = Instant.parse(recordedTime.strip());
-        } catch (DateTimeParseException _) {
-            return false;
+            return Instant.parse(DataFiles.readText(getTimeFile()).strip());
+        } catch (DateTimeParseException e) {
+            throw new IOException(getTimeFile() + " is corrupt: it does not contain a time", e);
         }
+    }
+
+    private boolean hasOriginalFiles(Instant renewalTime) throws IOException {
         // Release 0.2.0 wrote no link.
         return hasCreationTimes()
                 && wasCreatedAt(getStampFile(), renewalTime)
@@ -79,8 +80,8 @@ record CopyDetector(Path directory) {
         return !creationTime.isAfter(renewalTime) && creationTime.isAfter(renewalTime.minus(MAX_RENEWAL_DURATION));
     }
 
-    private String readChangeTime() throws IOException {
-        return Files.getAttribute(getStampFile(), "unix:ctime") + "\n";
+    private Instant readChangeTime() throws IOException {
+        return ((FileTime) Files.getAttribute(getStampFile(), "unix:ctime")).toInstant();
     }
 
     private Path getStampFile() {

@@ -4,16 +4,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.edgebid.api.json.InvalidInputException;
-import io.edgebid.core.model.Site;
 import io.edgebid.node.platform.Disk;
-import io.edgebid.node.runtime.SiteRestore;
+import io.edgebid.node.proto.LogSource;
+import io.edgebid.node.replication.LogSources;
 import io.edgebid.node.storage.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,16 +45,20 @@ final class DataDirectory implements Closeable {
         }
     }
 
-    /** Opens the log's directory, after preparing a log that was copied or that the operator has marked as restored. */
-    Disk openDisk(Site site) throws IOException {
+    /** Opens the log's directory, after recording that it was copied or that the operator has marked it as restored. */
+    Disk openDisk() throws IOException {
         Disk disk = new FileDisk(copyDetector.directory());
         Path marker = directory.resolve(RESTORED_FILE_NAME);
-        if ((Files.exists(marker) || copyDetector.isCopy())
-                && SiteRestore.rewriteLog(disk, site, InstantSource.system())) {
-            LOG.warn(
-                    "{} is a copy or was restored: unless another node has a newer log, the site continues from it,"
-                            + " and restarts its tasks with higher fencing tokens",
-                    directory);
+        if (Files.exists(marker)) {
+            if (!LogSources.markLog(disk, LogSource.LOG_SOURCE_RESTORED)) {
+                throw new InvalidInputException(
+                        marker,
+                        "the data directory is marked as restored, but %s has no log: unpack the backup there, or delete the mark"
+                                .formatted(copyDetector.directory()));
+            }
+            LOG.warn("{} was restored: unless another node has a newer log, the site continues from it", directory);
+        } else if (copyDetector.isCopy() && LogSources.markLog(disk, LogSource.LOG_SOURCE_COPIED)) {
+            LOG.warn("{} is a copy: if most voters have a copied or empty disk, that counts as a restore", directory);
         }
         Files.deleteIfExists(marker);
         CopyDetector.syncPath(directory);

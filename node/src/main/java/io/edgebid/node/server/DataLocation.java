@@ -38,7 +38,7 @@ final class DataLocation {
     /** Refuses a new path while a previous one still has the data of {@code owner}. */
     void checkUnchanged(DataOwner owner) throws IOException {
         if (Files.exists(file)) {
-            checkVacated(config.resolvePath(Files.readString(file).strip()), owner);
+            checkVacated(config.resolvePath(DataFiles.readText(file).strip()), owner);
         }
         for (String previous : requireNonNullElse(config.declared().previousDataDirectories(), List.<String>of())) {
             checkVacated(config.resolvePath(previous), owner);

@@ -61,7 +61,8 @@ record DataOwner(NodeId node, List<String> cityIds) {
 
     private static List<String> readLines(Path file) throws IOException {
         return Files.exists(file)
-                ? Files.readAllLines(file).stream()
+                ? DataFiles.readText(file)
+                        .lines()
                         .filter(line -> !line.isBlank())
                         .toList()
                 : List.of();

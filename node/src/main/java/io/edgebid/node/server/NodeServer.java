@@ -100,7 +100,7 @@ public final class NodeServer {
         Platform platform = new Platform(
                 loop,
                 transport,
-                dataDirectory.openDisk(config.settings().directory().getSite(id.site())),
+                dataDirectory.openDisk(),
                 InstantSource.system(),
                 random,
                 fatalErrorHandler,

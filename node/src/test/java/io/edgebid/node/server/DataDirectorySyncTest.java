@@ -2,9 +2,7 @@ package io.edgebid.node.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.NodeId;
-import io.edgebid.core.model.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +25,7 @@ class DataDirectorySyncTest {
             recording.start();
             try (DataDirectory data =
                     new DataDirectory(directory, new DataOwner(new NodeId("a", 0), List.of("city 1")))) {
-                data.openDisk(new Site("a", "", 100, List.of(new Machine(0, 8, 1024))));
+                data.openDisk();
             }
             recording.dump(recordingFile);
         }

@@ -13,6 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DataDirectoryTest {
     private static final Site SITE = new Site("harbor", "", 100, List.of(new Machine(0, 8, 1024)));
@@ -58,10 +60,29 @@ class DataDirectoryTest {
         assertThat(path.resolve("city-id")).hasContent("authority 1\nauthority 2");
     }
 
+    @Test
+    void refusesTheMarkOfARestoreWithoutALog() throws IOException {
+        Path marker = Files.createFile(path.resolve("restored"));
+
+        assertThatThrownBy(() -> openDirectory("city 1")).hasMessageContainingAll(marker.toString(), "has no log");
+        assertThat(marker).exists();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node-id, -1", "city-id, -1", "raft/stamp-ctime, -1", "raft/stamp-ctime, 0"})
+    void namesACorruptFile(String name, byte firstByte) throws IOException {
+        openDirectory("city 1");
+        byte[] content = Files.readAllBytes(path.resolve(name));
+        content[0] = firstByte;
+        Files.write(path.resolve(name), content);
+
+        assertThatThrownBy(() -> openDirectory("city 1")).hasMessageContaining(path.resolve(name) + " is corrupt");
+    }
+
     private void openDirectory(String... cityIds) throws IOException {
         try (DataDirectory directory =
                 new DataDirectory(path, new DataOwner(new NodeId(SITE.id(), 0), List.of(cityIds)))) {
-            assertThat(directory.openDisk(SITE).listFiles()).doesNotContain("log");
+            assertThat(directory.openDisk().listFiles()).doesNotContain("log");
         }
     }
 }

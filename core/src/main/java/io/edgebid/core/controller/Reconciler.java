@@ -1,0 +1,137 @@
+package io.edgebid.core.controller;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.ForgottenLeases;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.GroupEpochs;
+import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.CommitteeState;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.WorkerReport;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Brings a site back whose ledger may lack committed entries, as after a restore or a forced recovery.
+ *
+ * <p>An origin starts a new epoch only if it knows that every earlier execution has stopped. This one knows neither its
+ * executions nor its leases. So it {@linkplain LeaderContext#isReconciling starts nothing} until its workers run only what the
+ * ledger names, and every lease that it may have granted is over. A new leader begins again.
+ */
+final class Reconciler {
+    private final LeaderContext context;
+    private final Ledger ledger;
+    private final ForgottenLeases leases;
+    private long unknownExecutionNanos = Timing.NEVER;
+
+    /** Revises the ledger, which must precede every other decision of the term. */
+    Reconciler(LeaderContext context) {
+        this.context = context;
+        this.ledger = context.getLedger();
+        context.setReconciling(true);
+        // A voter of release 0.4.0 does not derive the term from the history id.
+        context.write(LedgerRecord.newBuilder().setPutMinimumTerm(ledger.getTerm()));
+        context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(ledger.getHistoryId()));
+        for (Generation generation : ledger.listGrantedGenerations()) {
+            context.write(LedgerRecord.newBuilder()
+                    .setPutGrantedGeneration(generation.toBuilder().setRevoked(true)));
+            context.endTransaction();
+        }
+        removeGuests();
+        CommitteeState committees = ledger.getCommitteeState();
+        if (GroupEpochs.isRestored(ledger.getGroupEpoch())
+                && committees.hasCurrent()
+                && GroupEpochs.getHistoryId(committees.getGroupEpoch()) != ledger.getHistoryId()) {
+            // It has ended with the processes that were stopped for the restore.
+            context.write(LedgerRecord.newBuilder().setPutCommitteeState(CommitteeState.getDefaultInstance()));
+        }
+        this.leases = new ForgottenLeases(context);
+    }
+
+    /** Another origin's task may have moved or restarted since. That origin places it again, under a new epoch. */
+    private void removeGuests() {
+        for (Reservation reservation :
+                ledger.getReservations().streamHosted(_ -> true).toList()) {
+            if (!context.isLocal(reservation.getOrigin())
+                    && reservation.getState() != ReservationState.RESERVATION_STATE_COMPLETED) {
+                if (reservation.getExecutionId() == 0) {
+                    context.removeReservation(reservation);
+                } else {
+                    context.writeReservation(
+                            reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_RELEASING));
+                }
+                context.endTransaction();
+            }
+        }
+    }
+
+    /** Counts a worker without a lease too, since the ledger may name another process of its node. */
+    void handleWorkerReport(WorkerReport report) {
+        if (context.isReconciling() && report.getExecutionsList().stream().anyMatch(this::isUnknownAndRunning)) {
+            unknownExecutionNanos = context.getNowNanos();
+        }
+    }
+
+    private boolean isUnknownAndRunning(ExecutionStatus status) {
+        return (status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
+                        || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY)
+                && ledger.getReservations().findByExecutionId(status.getExecutionId()) == null;
+    }
+
+    /** Takes a message of another site, and returns whether the controller may handle it too. */
+    boolean filterMessage(String site, SiteMessage message) {
+        if (message.hasWitnessReply()) {
+            leases.handleReply(site, message.getWitnessReply());
+        }
+        // As a host, this site would offer capacity that an unknown execution still uses.
+        return !context.isReconciling()
+                || switch (message.getBodyCase()) {
+                    case ANNOUNCEMENT, AWARD, PREPARE, CHECKPOINT_REQUEST, CONFIRM, SUSPEND, RELEASE, CLAIMS -> false;
+                    case RELAYED_RELEASE ->
+                        !context.isLocal(message.getRelayedRelease().getHost());
+                    default -> true;
+                };
+    }
+
+    /** {@code isRemoved} matches the sites that an operator has declared stopped. */
+    void tick(Predicate<String> isRemoved) {
+        if (context.isReconciling()) {
+            leases.tick(isRemoved);
+            context.setReconciling(!areWorkersKnown() || !leases.areOver());
+        }
+        if (!context.isReconciling() && ledger.mayLackEntries() && ledger.hasFormat(Formats.RELEASE_0_5)) {
+            context.write(LedgerRecord.newBuilder().setPutReconciledGroupEpoch(ledger.getGroupEpoch()));
+        }
+    }
+
+    /** Within one lease, each worker reports its executions or loses the lease that an earlier leader gave it. */
+    private boolean areWorkersKnown() {
+        return context.getObservedAge(Timing.NEVER) > Timing.addDrift(Timing.WORKER_LEASE)
+                && context.getAge(unknownExecutionNanos) > WorkerLeases.REPORT_TIMEOUT;
+    }
+
+    /** Says what the site waits for, and what an operator can do. */
+    ClientReply describeWait() {
+        String detail =
+                "site %s was restored or recovered, and waits until the executions that it has forgotten have stopped"
+                        .formatted(context.getSiteId());
+        List<String> sites = leases.listAwaitedSites();
+        if (!sites.isEmpty()) {
+            detail += ("; reconnect all but one of these sites, or stop each and run"
+                            + " 'edgebid site remove SITE --force --site %s': %s")
+                    .formatted(context.getSiteId(), String.join(", ", sites));
+        }
+        return Replies.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, detail);
+    }
+}

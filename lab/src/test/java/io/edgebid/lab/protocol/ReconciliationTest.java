@@ -1,0 +1,217 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.api.NodeHealth;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site that has lost entries starts no task beside an execution that it has forgotten. */
+class ReconciliationTest extends AbstractRepairTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredOriginWaitsForATaskThatIsSlowToStop(boolean removesSite) throws IOException {
+        startCity(WITNESS);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(45_000)));
+        moveTaskAfterBackup();
+        if (removesSite) {
+            removeSite(ORIGIN, HOST, WITNESS);
+        }
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void restoredOriginEndsTheLeaseOfAnUnreachableHostThroughTheOtherSites() throws IOException {
+        startCity("first", "second", "third");
+        moveTaskAfterBackup();
+        city.cutLink(ORIGIN, HOST);
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void restoredOriginWaitsAndSaysWhyWhileAHostAndItsWitnessAreUnreachable() throws IOException {
+        startCity(WITNESS);
+        moveTaskAfterBackup();
+        city.partitionSites(ORIGIN);
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(15_000);
+        city.getLeader(ORIGIN).restart(DiskState.INTACT);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST);
+        assertThat(requestSiteView(ORIGIN).getError().getDetail()).contains("host, witness", "site remove");
+        assertThat(city.getLeader(ORIGIN).getStatus().notReadyReason()).isEqualTo(NodeHealth.Reason.RECONCILING);
+
+        stopSite(WITNESS);
+        removeSite(WITNESS, ORIGIN);
+        city.advanceMillis(2000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void sitesThatAreRestoredTogetherDoNotWaitForEachOther() throws IOException {
+        startCity(WITNESS);
+        backUpSite(HOST);
+        backUpSite(WITNESS);
+        moveTaskAfterBackup();
+        stopSite(HOST);
+        stopSite(WITNESS);
+
+        for (String site : List.of(ORIGIN, HOST, WITNESS)) {
+            restoreSite(site);
+        }
+        city.advanceMillis(10_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void reconciledSiteRestartsNothingAtItsNextFailover() throws IOException {
+        startCity(WITNESS);
+        backUpSite(ORIGIN);
+        restoreSite(ORIGIN);
+        city.advanceMillis(10_000);
+        submitToHost();
+
+        stopSite(ORIGIN);
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(HOST);
+    }
+
+    @Test
+    void machineThatWasDownDuringARestoreDoesNotRollTheSiteBack() throws IOException {
+        city = CityFixture.builder().addSite(ORIGIN, 4, 4).startCity();
+        backUpSite(ORIGIN);
+        city.getNode(ORIGIN, 2).cutPower();
+        city.advanceMillis(8000);
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            restartSite(ORIGIN);
+            city.advanceMillis(8000);
+        }
+        stopSite(ORIGIN);
+        city.getNode(ORIGIN, 0).restoreBackup();
+        List.of(1, 2).forEach(index -> city.getNode(ORIGIN, index).restart(DiskState.EMPTY));
+        city.advanceMillis(10_000);
+        assertThat(city.submitTask(ORIGIN, createTask(TASK)).getStarted()).isTrue();
+
+        city.getNode(ORIGIN, 3).restart(DiskState.INTACT);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertExecutionsInTurn(ORIGIN);
+    }
+
+    /** The mark may be on the newest log, although the other machines never stopped. */
+    @Test
+    void restoreWaitsForExecutionsUnderFallbackLeases() throws IOException {
+        city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
+        city.getNode(ORIGIN, 4).getProcessModel().setStopNanos(Timing.fromMillis(2000));
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 4);
+        city.advanceMillis(5000);
+        List.of(0, 1).forEach(index -> city.getNode(ORIGIN, index).cutPower());
+        backUpSite(ORIGIN);
+        city.advanceMillis(5000);
+
+        city.getNode(ORIGIN, 0).restoreBackup();
+        city.getNode(ORIGIN, 1).restart(DiskState.INTACT);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertExecutionsInTurn(ORIGIN);
+    }
+
+    @Test
+    void forcedRecoveryRepeatsNoToken() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 0);
+        city.advanceMillis(2000);
+        city.getNode(ORIGIN, 2).cutPower();
+        city.advanceMillis(2000);
+        for (int machine : List.of(0, 1)) {
+            DrainRequest.Builder drain = DrainRequest.newBuilder().setMachine(machine);
+            city.sendDrainRequest(ORIGIN, drain.setDraining(true));
+            city.advanceMillis(4000);
+            city.sendDrainRequest(ORIGIN, drain.setDraining(false));
+        }
+
+        recoverFromLastVoter(ORIGIN);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN, ORIGIN, ORIGIN);
+    }
+
+    @Test
+    void forcedRecoveryWaitsForAMoveThatItLost() {
+        startCity(WITNESS);
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 0);
+        city.advanceMillis(2000);
+        city.getNode(ORIGIN, 2).cutPower();
+        city.advanceMillis(2000);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        city.cutLink(ORIGIN, HOST);
+
+        recoverFromLastVoter(ORIGIN);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void forcedRecoveryOfAHostRestartsNoGuestThatHasLeft() {
+        startCity(WITNESS);
+        city.submitPinnedTask(HOST, createTask("own"), 0);
+        submitToHost();
+        city.getNode(HOST, 2).cutPower();
+        city.advanceMillis(5000);
+        city.recallTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        List<String> expectedSites = city.listExecutions(TASK).stream()
+                .map(execution -> execution.site())
+                .toList();
+        city.cutLink(ORIGIN, HOST);
+
+        recoverFromLastVoter(HOST);
+
+        assertThat(city.listRunningSites("own")).containsExactly(HOST);
+        assertExecutionsInTurn(expectedSites.toArray(String[]::new));
+    }
+
+    private void recoverFromLastVoter(String site) {
+        stopSite(site);
+        SimulatedNode survivor = city.getNode(site, 2);
+        survivor.restart(DiskState.INTACT);
+        city.advanceMillis(1000);
+        survivor.forceRecovery(_ -> {});
+        city.advanceMillis(15_000);
+    }
+
+    /** Leaves the origin stopped, with a backup in which the task still runs there. */
+    private void moveTaskAfterBackup() {
+        city.submitTask(ORIGIN, createTask(TASK));
+        backUpSite(ORIGIN);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        stopSite(ORIGIN);
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+    }
+}

@@ -1,0 +1,64 @@
+package io.edgebid.node.replication;
+
+import io.edgebid.node.proto.LogPosition;
+import io.edgebid.node.proto.LogSource;
+import io.edgebid.node.proto.Member;
+import io.edgebid.node.proto.PeerStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the node with the newest log can tell, at one moment, about the disks of its site. */
+final class SiteDisks {
+    private final LocalNode local;
+    private final Map<Integer, PeerStatus> statusesByNode = new HashMap<>();
+    private final List<Integer> voters;
+
+    SiteDisks(LocalNode local, StatusTable peers) {
+        this.local = local;
+        statusesByNode.put(local.getId().index(), local.describeStatus().build());
+        peers.listPeers().forEach(peer -> statusesByNode.put(peer.endpoint().node(), peer.status()));
+        this.voters = local.getStore().getLatestMemberships().stream()
+                .limit(1)
+                .flatMap(membership -> membership.getVotersList().stream())
+                .map(Member::getNode)
+                .toList();
+    }
+
+    List<Integer> listAbsentNodes() {
+        return local.getOtherNodes().stream()
+                .filter(node -> !statusesByNode.containsKey(node))
+                .toList();
+    }
+
+    /** Lists the voters whose disks may lack what they have acknowledged. */
+    List<Integer> listUntrustedVoters() {
+        return voters.stream()
+                .filter(voter -> statusesByNode.containsKey(voter) && isUntrusted(statusesByNode.get(voter)))
+                .sorted()
+                .toList();
+    }
+
+    /** A group's first voters have its fence before they have its log. */
+    private static boolean isUntrusted(PeerStatus status) {
+        return status.getSource() != LogSource.LOG_SOURCE_ORIGINAL
+                || (!status.getPosition().hasGroup() && !status.getFence().hasGroup());
+    }
+
+    /** Returns whether a whole quorum is untrusted, or an operator has said that the newest log is a backup. */
+    boolean mayLackEntries() {
+        return listUntrustedVoters().size() > voters.size() / 2 || hasNewestLog(LogSource.LOG_SOURCE_RESTORED);
+    }
+
+    /** Returns whether an operator has put the newest log in place, with or without the mark. */
+    boolean isNewestLogRestored() {
+        return hasNewestLog(LogSource.LOG_SOURCE_RESTORED) || hasNewestLog(LogSource.LOG_SOURCE_COPIED);
+    }
+
+    boolean hasNewestLog(LogSource source) {
+        LogPosition newest = local.getStore().getPosition();
+        return statusesByNode.values().stream()
+                .anyMatch(status ->
+                        status.getSource() == source && status.getPosition().equals(newest));
+    }
+}
