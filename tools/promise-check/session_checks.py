@@ -497,8 +497,9 @@ class SessionChecker:
         ready_us = run.ready_us if self.record.is_upgraded(run.site, run.start_us) else run.start_us
         end_us = run.stop_us or max([run.end_us, *(report["end_us"] for report in reports)])
         ready_us = min([ready_us, *(report["start_us"] for report in reports)])
-        # A node counts the whole step in which a process became ready.
-        return max(0, end_us - max(run.start_us, ready_us - STEP_PERIOD_US * self.record.has_processes))
+        # Earlier releases count the whole step in which a process became ready.
+        step_us = STEP_PERIOD_US * (self.record.has_processes and not self.record.is_upgraded(run.site, run.start_us))
+        return max(0, end_us - max(run.start_us, ready_us - step_us))
 
     def _check_final_capacity(self, site, node):
         for call in self.successes["site"]:

@@ -30,6 +30,9 @@ final class RunningExecution {
     private final CheckpointWriter checkpoints;
     private final RunningTime runningTime;
     private long stepNanos;
+    /** As of {@link #stepNanos}. The step in which a process becomes ready is not running time. */
+    private boolean wasWorking;
+
     private long checkpointNanos;
     private long revision;
     private boolean ended;
@@ -54,17 +57,19 @@ final class RunningExecution {
         this.siteLease = siteLease;
         this.runningTime = new RunningTime(assignment.getCheckpoint());
         this.stepNanos = nowNanos;
+        this.wasWorking = execution.isWorking();
         this.checkpointNanos = nowNanos;
         this.revisedProgress = checkpoints.limitState(execution.getProgress());
     }
 
     void advance(long nowNanos, long expiryNanos) {
         if (!isKilled() && !ended) {
-            if (execution.isWorking()) {
+            if (wasWorking && execution.isWorking()) {
                 runningTime.addTime(Math.min(nowNanos - stepNanos, MAX_STEP_DURATION));
             }
             stepNanos = nowNanos;
             execution.advance(nowNanos, expiryNanos);
+            wasWorking = execution.isWorking();
         }
     }
 

@@ -44,6 +44,7 @@ class WorkerTest {
     private final Worker worker = new Worker(
             INCARNATION, (_, _, _, onEnded) -> new ManualExecution(onEnded), blobs, new EventRecorder(), reports::add);
     private boolean slowStops;
+    private boolean loading;
 
     @Test
     void pausedWorkerStopsBeforeItWorksOrRenews() {
@@ -375,6 +376,23 @@ class WorkerTest {
         assertThat(events).containsExactly("start", "STOP_REASON_SHUTDOWN");
     }
 
+    @Test
+    void stepInWhichAProcessBecomesReadyIsNotRunningTime() {
+        loading = true;
+        Assignment.Builder assignment = ASSIGNMENT.toBuilder();
+        assignment.getSpecBuilder().setDurationMs(200);
+        worker.handleCommand(createGrant(1, 0).addStarts(assignment).build(), 0);
+        loading = false;
+        executions.getFirst().onEnded.accept(fromMillis(90));
+
+        worker.step(fromMillis(100));
+        worker.step(fromMillis(200));
+        assertThat(events).doesNotContain("STOP_REASON_COMPLETED");
+
+        worker.step(fromMillis(300));
+        assertThat(events).contains("STOP_REASON_COMPLETED");
+    }
+
     private Assignment.Builder createLargeAssignment() {
         return ASSIGNMENT.toBuilder().setCheckpoint(Checkpoint.newBuilder().setBlob(blobs.addState(LARGE_STATE)));
     }
@@ -424,6 +442,11 @@ class WorkerTest {
 
         @Override
         public void advance(long nowNanos, long expiryNanos) {}
+
+        @Override
+        public boolean isWorking() {
+            return !loading;
+        }
 
         @Override
         public TaskExecutor.Progress getProgress() {
