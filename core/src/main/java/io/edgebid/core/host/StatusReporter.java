@@ -11,6 +11,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.peer.RttEstimator;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.PreparationStatus;
@@ -122,7 +123,15 @@ final class StatusReporter {
                 reportStatus(reservation);
             }
         }
-        siteLeases.tick(reservation -> describeForRenewal(reservation, taskCount));
+        siteLeases.tick(reservation -> describeForRenewal(reservation, taskCount), this::getRttNanos);
+    }
+
+    private long getRttNanos(String origin) {
+        if (!context.getDirectory().containsSite(origin)) {
+            return 0;
+        }
+        RttEstimator rtt = peers.getPeer(origin).getRtt();
+        return rtt.isMeasured() ? rtt.getMedianNanos() : 0;
     }
 
     /**

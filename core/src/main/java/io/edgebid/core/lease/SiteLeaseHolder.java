@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * A host's side of the site leases: renews each with its origin or, failing that, with most of its witnesses. A grant
@@ -32,6 +33,12 @@ public final class SiteLeaseHolder {
     /** Workers learn of a renewal with their next heartbeat, which is too late for a lease older than this. */
     private static final long URGENT_AGE = Timing.fromMillis(2500);
 
+    /**
+     * What a cut of 2 s leaves of a lease, after the drift, the executor's kill margin, a tick at each end and two commits.
+     * It must cover the renewal interval, the round trip that the cut interrupts, and the first one after it.
+     */
+    private static final long RENEWAL_BUDGET = Timing.fromMillis(1150);
+
     private static final class Renewal {
         final Map<String, Long> witnessStartNanos = new HashMap<>();
         long generationId;
@@ -40,6 +47,7 @@ public final class SiteLeaseHolder {
 
         long startNanos = Timing.NEVER;
         long requestNanos = Timing.NEVER;
+        long extraRequestNanos = Timing.NEVER;
         /** When this leader last changed the stored generation. */
         long storedNanos = Timing.NEVER;
 
@@ -124,8 +132,13 @@ public final class SiteLeaseHolder {
         return urgent;
     }
 
-    /** Asks for the renewals that are due. {@code describe} gives the status that the origin gets for each task. */
-    public void tick(Function<Reservation, PlacementStatus> describe) {
+    /**
+     * Asks for the renewals that are due.
+     *
+     * @param describe gives the status that the origin gets for each task
+     * @param getRttNanos gives the round trip to an origin, or 0 if it is unknown
+     */
+    public void tick(Function<Reservation, PlacementStatus> describe, ToLongFunction<String> getRttNanos) {
         ReservationTable reservations = context.getLedger().getReservations();
         for (String origin : reservations.listHostedOrigins()) {
             Generation generation = context.getLedger().findHeldGeneration(origin);
@@ -137,15 +150,24 @@ public final class SiteLeaseHolder {
             long originLeaseAge = context.getAge(renewal.originLeaseStartNanos);
             boolean overdue = age >= Timing.SITE_LEASE_RENEWAL_INTERVAL
                     || (originLeaseAge >= Timing.SITE_LEASE_RENEWAL_INTERVAL && originLeaseAge < Timing.SITE_LEASE);
-            // Confirms renew the lease too, but only a request tells the origin that this host is alive.
-            if (context.getAge(renewal.requestNanos)
-                    < (overdue ? RETRY_INTERVAL : Timing.SITE_LEASE_RENEWAL_INTERVAL)) {
-                continue;
-            }
-            renewal.requestNanos = context.getNowNanos();
             LeaseRequest.Builder request = LeaseRequest.newBuilder()
                     .setLease(createLeaseId(origin, generation.getId()))
                     .setWitnessVersion(generation.getWitnessVersion());
+            // Confirms renew the lease too, but only a request tells the origin that this host is alive.
+            if (context.getAge(renewal.requestNanos)
+                    < (overdue ? RETRY_INTERVAL : Timing.SITE_LEASE_RENEWAL_INTERVAL)) {
+                long intervalNanos = RENEWAL_BUDGET - 2 * getRttNanos.applyAsLong(origin);
+                boolean early = intervalNanos < Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.TICK_INTERVAL / 2
+                        && context.getAge(Math.max(renewal.requestNanos, renewal.extraRequestNanos))
+                                > intervalNanos - Timing.TICK_INTERVAL;
+                if (early || isUrgent(age) || isUrgent(originLeaseAge)) {
+                    // It lists no task, so it costs little.
+                    renewal.extraRequestNanos = context.getNowNanos();
+                    context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request.setLastAttemptId(0)));
+                }
+                continue;
+            }
+            renewal.requestNanos = context.getNowNanos();
             if (age >= WITNESS_AGE) {
                 generation
                         .getWitnessesList()
@@ -155,6 +177,11 @@ public final class SiteLeaseHolder {
             addStatuses(request, renewal, reservations.listHosted(origin), describe);
             context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request));
         }
+    }
+
+    /** Returns whether a lease of this age is about to end, so that each tick asks for it. */
+    private static boolean isUrgent(long ageNanos) {
+        return ageNanos > Timing.READINESS_TIMEOUT && ageNanos < Timing.SITE_LEASE;
     }
 
     /** Adds as many statuses as fit in a frame, continuing where the previous request ended. */

@@ -55,10 +55,12 @@ class SiteLeaseHolderTest {
         SiteLeaseHolder holder = new SiteLeaseHolder(context);
         for (int second = 0; second < 4; second++) {
             context.setTime(Timing.fromMillis(1000.0 * second));
-            holder.tick(reservation -> PlacementStatus.newBuilder()
-                    .setAttempt(ReservationTable.toAttempt(reservation))
-                    .setEndpoint("e".repeat(2000))
-                    .build());
+            holder.tick(
+                    reservation -> PlacementStatus.newBuilder()
+                            .setAttempt(ReservationTable.toAttempt(reservation))
+                            .setEndpoint("e".repeat(2000))
+                            .build(),
+                    _ -> 0);
         }
 
         List<SiteEnvelope> envelopes = takeEnvelopes();

@@ -32,6 +32,7 @@ public final class ProcessModel {
 
     private long minStopNanos;
     private long maxStopNanos;
+    private long killMarginNanos;
     private List<String> models = List.of();
     private List<ModelServerLimits> modelServers = List.of();
     private boolean runsProcesses;
@@ -55,6 +56,11 @@ public final class ProcessModel {
     public void setStopNanos(long stopNanos) {
         this.minStopNanos = stopNanos;
         this.maxStopNanos = stopNanos + 1;
+    }
+
+    /** Applies from the node's next restart. */
+    public void setKillMarginNanos(long killMarginNanos) {
+        this.killMarginNanos = killMarginNanos;
     }
 
     long getMaxStopNanos() {
@@ -157,6 +163,11 @@ public final class ProcessModel {
             @Override
             public boolean runsProcesses() {
                 return runsProcesses;
+            }
+
+            @Override
+            public long getKillMarginNanos() {
+                return killMarginNanos;
             }
 
             @Override
