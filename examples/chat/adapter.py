@@ -12,12 +12,16 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
 
-from json_streams import fetch_json, read_message, stream_lines, write_message
+from json_streams import HttpError, fetch_json, read_message, stream_lines, write_message
 from model_server import Task, serve_tasks
 
 # Replace this with your model's chat template. Special tokens count here, but not in a user's message.
 MESSAGE_PREFIX, MESSAGE_SUFFIX = "\nUser:", "\nAssistant:"
 LOAD_POLL_INTERVAL_S = 0.05
+
+
+class CompletionError(Exception):
+    pass
 
 
 class LlamaServer:
@@ -40,16 +44,43 @@ class LlamaServer:
 
     async def generate_tokens(self, slot, prompt, token_count):
         """Yields token ids with their text. Only the part of prompt that the slot's cache lacks is prefilled."""
+        history, end = list(prompt), len(prompt) + token_count
+        while True:
+            async with aclosing(self.stream_completion(slot, history, end - len(history))) as chunks:
+                async for generated_count, reported_tokens, text in chunks:
+                    # llama-server omits each token that ends inside a character.
+                    tokens = reported_tokens if len(reported_tokens) == generated_count else await self.tokenize_part(text)
+                    history += tokens
+                    yield tokens, text
+                    if len(tokens) != generated_count or tokens[-1:] != reported_tokens[-1:]:
+                        break  # The model spelled the text otherwise. It must continue from the history, as after a move.
+                else:
+                    return
+            if len(history) >= end:
+                return
+
+    async def tokenize_part(self, text):
+        """Tokenizes text from within a reply. Many tokenizers would insert a space before it, unless it follows a line feed."""
+        line_feed = await self.tokenize_text("\n")
+        tokens = await self.tokenize_text("\n" + text, parse_special=False)
+        if tokens[: len(line_feed)] != line_feed:
+            raise CompletionError("the tokenizer merged a line feed with the start of a generated text")
+        return tokens[len(line_feed) :]
+
+    async def stream_completion(self, slot, prompt, token_count):
+        """Yields each chunk's number of generated tokens, the ids that it reports, and its text."""
+        previous_count = 0
         request = {"id_slot": slot, "prompt": prompt, "n_predict": token_count, "cache_prompt": True, "stream": True}
         async with aclosing(stream_lines("POST", self.url + "/completion", request)) as lines:
             async for line in lines:
                 if line.startswith(b"data:"):
                     chunk = json.loads(line.removeprefix(b"data:"))
                     if "error" in chunk:
-                        raise RuntimeError(f"llama-server failed: {chunk['error']}")
+                        raise CompletionError(f"llama-server failed: {chunk['error']}")
                     if chunk["stop"]:
                         return
-                    yield chunk["tokens"], chunk["content"]
+                    yield chunk["tokens_predicted"] - previous_count, chunk["tokens"], chunk["content"]
+                    previous_count = chunk["tokens_predicted"]
         raise RuntimeError("llama-server ended a completion early")
 
 
@@ -73,23 +104,33 @@ class ChatTask(Task):
         return json.dumps([self.turn_id, self.prompt, self.reply], separators=(",", ":"))
 
     async def serve_gateway(self, reader, writer):
-        turn = await read_message(reader)
+        try:
+            await self.serve_turn(await read_message(reader), writer)
+        except (CompletionError, HttpError) as error:
+            # After a failure of the task, the gateway would send this turn to the next execution.
+            await write_message(writer, {"error": str(error), "status": 502})
+
+    async def serve_turn(self, turn, writer):
         if turn["id"] != self.turn_id:
             prompt = self.prompt + self.reply + await self.tokenize_message(turn["message"])
             limit = self.llama.context_token_count
             if len(prompt) + turn["max_tokens"] >= limit:
                 error = f"{len(prompt)} tokens of history and max_tokens {turn['max_tokens']} exceed the context of {limit}"
-                return await write_message(writer, {"error": error})
+                return await write_message(writer, {"error": error, "status": 400})
             self.turn_id, self.prompt = turn["id"], prompt
         # The gateway knows what its client has got. That can be less than the checkpoint has, or more after a crash.
         self.reply = turn["reply"]
         await write_message(writer, {"prompt_token_count": len(self.prompt)})
         if (remaining_count := turn["max_tokens"] - len(self.reply)) > 0:
             async with aclosing(self.llama.generate_tokens(self.slot, self.prompt + self.reply, remaining_count)) as chunks:
+                sent_count = len(self.reply)
                 async for tokens, text in chunks:
                     self.reply += tokens
-                    await write_message(writer, {"tokens": tokens, "text": text})
-                    await asyncio.sleep(self.token_interval_s)
+                    # The token that ends a reply has no text. With it, a gateway would have the next execution continue.
+                    if text:
+                        await write_message(writer, {"tokens": self.reply[sent_count:], "text": text})
+                        sent_count = len(self.reply)
+                        await asyncio.sleep(self.token_interval_s)
         await write_message(writer, {"done": True})
 
     async def tokenize_message(self, message):

@@ -12,7 +12,7 @@ import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from urllib.parse import parse_qs, unquote, urlsplit
+from urllib.parse import parse_qs, unquote_to_bytes, urlsplit
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "common"))
 
@@ -23,6 +23,8 @@ from task_follower import TaskEndedError, follow_task
 MAX_MESSAGE_BYTES = 512 << 10
 DEFAULT_MAX_TOKENS = 100
 TURN_TIMEOUT_S = 600
+# A message that crashes the model server would crash each machine to which its session moves.
+MAX_ATTEMPT_COUNT = 3
 
 busy_task_ids = set()
 busy_lock = threading.Lock()
@@ -53,6 +55,13 @@ def translate_client_errors():
         raise TurnError(499, "the client has disconnected") from error
 
 
+async def read_answer(reader):
+    answer = await read_message(reader)
+    if "error" in answer:
+        raise TurnError(answer["status"], answer["error"])
+    return answer
+
+
 class TurnHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
@@ -60,6 +69,7 @@ class TurnHandler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         self.headers_sent = False
+        self.attempt_count = 0
         try:
             task_id, self.turn = self.read_turn()
             with lock_session(task_id):
@@ -79,13 +89,17 @@ class TurnHandler(BaseHTTPRequestHandler):
             if not 0 < length <= MAX_MESSAGE_BYTES:
                 raise ValueError(f"Content-Length must be from 1 to {MAX_MESSAGE_BYTES}, got {length}")
             message = self.rfile.read(length).decode()
-            max_tokens = int(parse_qs(url.query).get("max_tokens", [DEFAULT_MAX_TOKENS])[0])
+            task_id = unquote_to_bytes(url.path[1:].encode("latin-1")).decode()
+            query = parse_qs(url.query, keep_blank_values=True)
+            (max_tokens,) = map(int, query.pop("max_tokens", [DEFAULT_MAX_TOKENS]))
+            if query:
+                raise ValueError(f"the only query parameter is max_tokens, got {', '.join(query)}")
             if max_tokens < 1:
                 raise ValueError(f"max_tokens must be at least 1, got {max_tokens}")
         except ValueError as error:
             raise TurnError(400, str(error)) from error
         # With the id, a task that gets this turn again does not add its message twice.
-        return unquote(url.path[1:]), {"id": uuid.uuid4().hex, "message": message, "max_tokens": max_tokens, "reply": []}
+        return task_id, {"id": uuid.uuid4().hex, "message": message, "max_tokens": max_tokens, "reply": []}
 
     async def follow_session(self, task_id):
         try:
@@ -99,12 +113,14 @@ class TurnHandler(BaseHTTPRequestHandler):
 
     async def relay_reply(self, reader, writer):
         await write_message(writer, self.turn)
-        answer = await read_message(reader)
-        if "error" in answer:
-            raise TurnError(400, answer["error"])
+        answer = await read_answer(reader)
         if not self.headers_sent:
             self.send_reply_headers(answer["prompt_token_count"])
-        while "tokens" in (chunk := await read_message(reader)):
+        self.attempt_count += 1
+        if self.attempt_count > MAX_ATTEMPT_COUNT:
+            raise TurnError(502, f"the reply broke off {MAX_ATTEMPT_COUNT} times without a new token")
+        while "tokens" in (chunk := await read_answer(reader)):
+            self.attempt_count = 0
             self.turn["reply"] += chunk["tokens"]
             self.send_text(chunk["text"])
 

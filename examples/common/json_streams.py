@@ -16,7 +16,7 @@ class HttpError(OSError):
         self.status = status
 
 
-async def stream_lines(method, url, body=None, *, headers=None, timeout_s=None, tls_context=None):
+async def stream_lines(method, url, body=None, *, headers=None, timeout_s=None, tls_context=None, check_certificate=None):
     """Yields the lines of the response as they arrive. timeout_s limits each silence. Any failure is an OSError."""
     parts = urllib.parse.urlsplit(url)
     if parts.scheme == "https":
@@ -25,9 +25,12 @@ async def stream_lines(method, url, body=None, *, headers=None, timeout_s=None, 
         connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
     path = parts._replace(scheme="", netloc="").geturl()
     content = None if body is None else json.dumps(body).encode()
-    await asyncio.to_thread(connection.request, method, path, content, headers or {})
+    await asyncio.to_thread(connection.connect)
     with connection.sock as connection_socket:
         try:
+            if parts.scheme == "https" and check_certificate:
+                check_certificate(connection_socket.getpeercert())
+            await asyncio.to_thread(connection.request, method, path, content, headers or {})
             response = await asyncio.to_thread(connection.getresponse)
             if response.status != 200:
                 raise HttpError(url, response.status, await asyncio.to_thread(response.read))

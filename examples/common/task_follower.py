@@ -28,7 +28,7 @@ class Execution(NamedTuple):
 async def follow_task(site, task_id, use_connection):
     """Calls use_connection(reader, writer) for each new connection to the task, until one call returns.
 
-    A call is cancelled when a later execution has started. It should raise OSError or EOFError if its connection fails.
+    A call is cancelled when a later execution has started, or the endpoint has changed. It should raise OSError or EOFError if its connection fails.
     Raises TaskEndedError, or HttpError if the site rejects the token or does not know the task.
     """
     executions = watch_executions(site, task_id)
@@ -67,14 +67,16 @@ async def open_connection(execution):
 
 
 async def watch_executions(site, task_id):
-    """Yields each execution of the task that has a higher fencing token than the last."""
-    highest_token = 0
+    """Yields each execution of the task that has a higher fencing token than the last, or has reported another endpoint."""
+    latest = Execution(0, "", "")
     async for update in watch_updates(site, task_id):
         if update.get("state", update.get("type")) in ENDED_STATES:
             raise TaskEndedError(f"task {task_id} has ended")
-        if update.get("endpoint") and update["fencing_token"] > highest_token:
-            highest_token = update["fencing_token"]
-            yield Execution(highest_token, update["site"], update["endpoint"])
+        if update.get("endpoint") and update["fencing_token"] >= latest.fencing_token:
+            execution = Execution(update["fencing_token"], update["site"], update["endpoint"])
+            if execution != latest:
+                latest = execution
+                yield execution
 
 
 async def watch_updates(site, task_id):
