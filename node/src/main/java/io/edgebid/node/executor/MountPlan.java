@@ -1,5 +1,6 @@
 package io.edgebid.node.executor;
 
+import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -99,7 +100,24 @@ final class MountPlan {
                             .formatted(kindsByPath.size(), MAX_MOUNT_COUNT));
         }
         options.addAll(remounts);
+        privatePaths.watchBinds(listCoversByBind(), hiddenDirectories);
         return options;
+    }
+
+    /** Returns each mounted path of the host, with the mounts below it that hide the host's files. */
+    private Map<Path, Set<Path>> listCoversByBind() {
+        Map<Path, Set<Path>> coversByBind = new HashMap<>();
+        kindsByPath.forEach((path, kind) -> {
+            if (isBind(kind)) {
+                coversByBind.put(path, new HashSet<>());
+            } else {
+                Stream.iterate(path, Objects::nonNull, Path::getParent)
+                        .map(coversByBind::get)
+                        .filter(Objects::nonNull)
+                        .forEach(covers -> covers.add(path));
+            }
+        });
+        return coversByBind;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.edgebid.node.executor;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,11 @@ final class PrivatePaths implements AutoCloseable {
     private final Map<Object, Integer> descriptorsByFileKey = new HashMap<>();
 
     private final Map<Path, Optional<Object>> fileKeysByMountPoint = new HashMap<>();
+
+    /** Each path of the host that tasks have mounted, with the paths below it that all of those tasks have covered. */
+    private final Map<Path, Set<Path>> coversByBind = new HashMap<>();
+    /** Directories that a running task may not know to hide. */
+    private final Set<Path> uncheckedDirectories = new HashSet<>();
 
     /** A file stands for its whole directory, since a mount over a file is lost when the file is replaced. */
     synchronized void addPath(Path path) {
@@ -58,12 +64,34 @@ final class PrivatePaths implements AutoCloseable {
         fileKeysByMountPoint.putIfAbsent(path, readFileKey(path));
     }
 
-    /** Returns the watched paths that were replaced since the last call. Running tasks can see their new content. */
+    /** Records the mounts of a task that was planned to hide {@code hiddenDirectories}. */
+    synchronized void watchBinds(Map<Path, Set<Path>> taskCoversByBind, Set<Path> hiddenDirectories) {
+        taskCoversByBind.forEach((bind, covers) ->
+                coversByBind.computeIfAbsent(bind, _ -> new HashSet<>(covers)).retainAll(covers));
+        realPaths.stream().filter(path -> !hiddenDirectories.contains(path)).forEach(uncheckedDirectories::add);
+    }
+
+    /**
+     * Returns the paths whose private content running tasks can see: watched ones that were replaced since the last call,
+     * and those to which a configured path now leads. The caller must then end all tasks.
+     */
     synchronized List<Path> pollReplacedMountPoints() {
-        List<Path> replaced = fileKeysByMountPoint.keySet().stream()
-                .filter(path -> Files.exists(path) && !readFileKey(path).equals(fileKeysByMountPoint.get(path)))
+        try {
+            var _ = listDirectories();
+        } catch (IOException _) {
+            // Every start fails with this cause, and the next call tries again.
+        }
+        List<Path> replaced = Stream.concat(
+                        fileKeysByMountPoint.keySet().stream()
+                                .filter(path -> Files.exists(path) && !readFileKey(path).equals(fileKeysByMountPoint.get(path))),
+                        uncheckedDirectories.stream().filter(this::isExposed))
+                .distinct()
                 .toList();
         replaced.forEach(fileKeysByMountPoint::remove);
+        uncheckedDirectories.clear();
+        if (!replaced.isEmpty()) {
+            coversByBind.clear();
+        }
         return replaced;
     }
 
@@ -77,8 +105,15 @@ final class PrivatePaths implements AutoCloseable {
         realPaths.add(directory);
         Optional<Object> key = readFileKey(directory);
         if (key.isPresent() && !descriptorsByFileKey.containsKey(key.get())) {
+            uncheckedDirectories.add(directory);
             descriptorsByFileKey.put(key.get(), SystemCalls.openPath(directory));
         }
+    }
+
+    private boolean isExposed(Path directory) {
+        return coversByBind.entrySet().stream()
+                .anyMatch(bind -> bind.getKey().startsWith(directory)
+                        || (directory.startsWith(bind.getKey()) && !ResolvedPath.isWithin(directory, bind.getValue())));
     }
 
     private static Optional<Object> readFileKey(Path path) {

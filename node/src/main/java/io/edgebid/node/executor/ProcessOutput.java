@@ -77,7 +77,7 @@ final class ProcessOutput {
 
     /** Clients see a failure, and the API never returns a task's parameters. */
     String toPublicText(String line) {
-        return truncateLine(secrets.redactParameters(secrets.redactSecrets(line)))
+        return truncateLine(secrets.redactSecretsAndParameters(line))
                 .replaceAll("\\p{Cc}", " ")
                 .strip();
     }

@@ -1,5 +1,7 @@
 package io.edgebid.node.executor;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import io.edgebid.api.json.Json;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
@@ -20,16 +22,15 @@ final class SecretReferences {
     /** A name cannot leave the directory. Doubled braces are an escape. */
     private static final Pattern REFERENCE = Pattern.compile("\\{(\\{secret:\\w[\\w.-]*})}|\\{secret:(\\w[\\w.-]*)}");
 
-    private static final int MIN_PREFIX_LENGTH = 64;
+    /** No line of output is longer. */
+    private static final int MAX_RECORDED_LENGTH = 8192;
     /** Shorter parameters would match unrelated text. */
     private static final int MIN_PARAMETERS_LENGTH = 8;
     /** Those of a full model server, and of as many tasks that have ended. */
     private static final int MAX_PARAMETERS_COUNT = 2 * ProcessExecutorConfig.MAX_EXECUTION_COUNT;
 
     private final @Nullable Path directory;
-    /** Longest first, since one text may contain another. */
-    private final Map<String, String> referencesByText = new ConcurrentSkipListMap<>(
-            Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
+    private final Map<String, String> referencesByText = new ConcurrentHashMap<>();
     /** Oldest first. */
     private final SequencedSet<String> recentParameters = new LinkedHashSet<>();
 
@@ -39,42 +40,39 @@ final class SecretReferences {
 
     /** Blocks. The files are read at each start, so a secret can be added or rotated while the node runs. */
     String resolveReferences(String parameters) throws IOException {
-        recordParameters(parameters.strip());
         StringBuilder resolved = new StringBuilder();
         Matcher match = REFERENCE.matcher(parameters);
         while (match.find()) {
             String text = match.group(1) != null ? match.group(1) : readSecret(match.group(), match.group(2));
             match.appendReplacement(resolved, Matcher.quoteReplacement(text));
         }
-        return match.appendTail(resolved).toString();
+        String result = match.appendTail(resolved).toString();
+        recordParameters(result.strip());
+        return result;
     }
 
     /** Programs often print the URL that they cannot open. */
     String redactSecrets(String line) {
-        String redacted = line;
-        for (Map.Entry<String, String> entry : referencesByText.entrySet()) {
-            String text = entry.getKey();
-            redacted = redacted.replace(text, entry.getValue());
-            // The end of a long line has been cut off.
-            int index = text.length() > MIN_PREFIX_LENGTH ? redacted.indexOf(text.substring(0, MIN_PREFIX_LENGTH)) : -1;
-            if (index >= 0) {
-                redacted = redacted.substring(0, index) + entry.getValue();
-            }
-        }
-        return redacted;
+        return markSecrets(new Redaction(line)).formatLine();
     }
 
-    /** Replaces each whole copy of a task's parameters, the longest first. */
-    synchronized String redactParameters(String line) {
-        return recentParameters.stream()
-                .sorted(Comparator.comparingInt(String::length).reversed())
-                .reduce(line, (redacted, parameters) -> redacted.replace(parameters, "{parameters}"));
+    /** Also replaces each whole copy of a task's parameters, or of one of their lines. */
+    synchronized String redactSecretsAndParameters(String line) {
+        Redaction redaction = new Redaction(line);
+        recentParameters.stream()
+                .flatMap(parameters -> Stream.concat(Stream.of(parameters), parameters.lines().map(String::strip)))
+                .filter(text -> text.length() >= MIN_PARAMETERS_LENGTH)
+                .forEach(text -> redaction.markText(text, "{parameters}"));
+        return markSecrets(redaction).formatLine();
+    }
+
+    private Redaction markSecrets(Redaction redaction) {
+        referencesByText.forEach(redaction::markText);
+        return redaction;
     }
 
     private synchronized void recordParameters(String parameters) {
-        if (parameters.length() >= MIN_PARAMETERS_LENGTH) {
-            recentParameters.addLast(parameters);
-        }
+        recentParameters.addLast(parameters.substring(0, Math.min(parameters.length(), MAX_RECORDED_LENGTH)));
         if (recentParameters.size() > MAX_PARAMETERS_COUNT) {
             recentParameters.removeFirst();
         }
@@ -86,15 +84,11 @@ final class SecretReferences {
         }
         try {
             String value = SecretFiles.readSecret(directory.resolve(name));
-            // The output is logged by lines, and a process may print its input, which is JSON.
+            // The output is logged by lines.
             value.lines()
                     .map(String::strip)
                     .filter(line -> line.equals(value) || line.chars().anyMatch(Character::isLetterOrDigit))
-                    .forEach(line -> {
-                        String json = Json.toText(line);
-                        referencesByText.put(line, reference);
-                        referencesByText.put(json.substring(1, json.length() - 1), reference);
-                    });
+                    .forEach(line -> referencesByText.put(line, reference));
             return value;
         } catch (NoSuchFileException e) {
             throw new IOException("secret_directory has no file for " + reference, e);

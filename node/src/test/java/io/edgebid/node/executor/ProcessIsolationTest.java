@@ -190,6 +190,37 @@ class ProcessIsolationTest {
     }
 
     @Test
+    void secretDirectoryStaysHiddenWhenItsLinkIsReplaced() throws Exception {
+        writeFiles("node/key", "shared/vault/first/key");
+        createLink("cameras", directory + "/shared/vault/first");
+        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
+        model.put("secret_directory", "cameras");
+        Map<String, ?> config = Map.of("models", Map.of("*", model), "working_directory", "shared");
+
+        try (ProcessWorker worker = new ProcessWorker(directory, config)) {
+            ProcessWorker.Task covered = startScript(
+                    worker, "cd shared; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done; sleep 2; echo vault/*");
+            covered.waitUntilReady();
+            relinkSecrets("shared/vault/second");
+            writeFiles("shared/go");
+            assertThat(covered.waitForOutput()).isEqualTo("vault/first");
+
+            ProcessWorker.Task exposed = startScript(worker, "echo edgebid:ready >&3; sleep 600");
+            exposed.waitUntilReady();
+            relinkSecrets("shared/third");
+            exposed.waitUntilEnded();
+
+            assertThat(runScript(worker, "cat shared/*/key shared/*/*/key")).isEmpty();
+        }
+    }
+
+    private void relinkSecrets(String target) throws IOException {
+        writeFiles(target + "/key");
+        Files.delete(directory.resolve("cameras"));
+        createLink("cameras", directory + "/" + target);
+    }
+
+    @Test
     void scriptFindsItsVirtualEnvironmentAndBaseInterpreter() throws Exception {
         writeFiles("home/.pyenv/3/lib/library", "home/.ssh/key", "venv/lib/package");
         writeProgram("home/.pyenv/3/bin/python3", "#!/bin/sh\n" + RUN_PARAMETERS);

@@ -1,5 +1,6 @@
 package io.edgebid.node.executor;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,21 @@ class SecretReferencesTest {
         String line = secrets.resolveReferences("token {secret:key}").substring(0, 8192);
 
         assertThat(secrets.redactSecrets(line)).isEqualTo("token {secret:key}");
+    }
+
+    @Test
+    void redactsParametersInEachEscapedForm() throws Exception {
+        SecretFiles.writeSecret(directory.resolve("key"), "sésame");
+        SecretReferences secrets = new SecretReferences(directory);
+        String parameters = secrets.resolveReferences("{\"password\": \"hunter2\\né\",\n \"key\": \"{secret:key}\"}");
+        String json = Json.toText(parameters);
+
+        assertThat(List.of(json, json.replace("é", "\\u00e9"), Json.toText(json)))
+                .map(text -> secrets.redactSecretsAndParameters("got " + text + " at 0").replaceAll("[\\\\\"]", ""))
+                .containsOnly("got {parameters} at 0");
+        assertThat(parameters.lines().map(secrets::redactSecretsAndParameters).map(String::strip))
+                .containsOnly("{parameters}");
+        assertThat(secrets.redactSecrets("got s\\u00e9same, C:\\temp\\")).isEqualTo("got {secret:key}, C:\\temp\\");
     }
 
     @Test
