@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor opaque; the {@code after} parameter that resumes behind this event, on any node of the site
  * @param time RFC 3339, by the wall clock of the leader; for display only
  * @param waitMs since the request was first sent; on a refusal, and on the start that completes a move
- * @param reason why a move was refused, or for a gap, {@code expired} or {@code unknown_cursor}
+ * @param reason why a move was refused, or for a gap, {@code expired}, {@code unknown_cursor}, or the client's {@code late_start}
  * @param detail why an execution failed or is not ready, a checkpoint or a winner was dropped, or a machine is quarantined
  * @param failureCount the task's consecutive failed executions, including this one
  * @param slots those that a quarantine concerns; null for the whole machine

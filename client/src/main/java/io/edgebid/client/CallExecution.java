@@ -1,5 +1,9 @@
 package io.edgebid.client;
 
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -22,6 +26,18 @@ final class CallExecution<T> implements RetryLoop.Environment {
     /** How long attempts stay open past the deadline. Closing them can cost an overloaded node a handshake. */
     private static final long LINGER_NANOS = MILLISECONDS.toNanos(1_000);
 
+    /** Each node decides these by itself, so another one may have executed the same request. */
+    private static final Set<String> NODE_REJECTIONS = Stream.of(
+                    ProblemType.UNAUTHORIZED,
+                    ProblemType.FORBIDDEN,
+                    ProblemType.ROUTE_NOT_FOUND,
+                    ProblemType.METHOD_NOT_ALLOWED,
+                    ProblemType.REQUEST_TIMEOUT,
+                    ProblemType.BODY_TOO_LARGE,
+                    ProblemType.TOO_MANY_REQUESTS)
+            .map(ProblemType::getUri)
+            .collect(Collectors.toUnmodifiableSet());
+
     private final Call<T> call;
     private final EventLoop loop;
     private final List<NodeConnections> nodes;
@@ -33,6 +49,9 @@ final class CallExecution<T> implements RetryLoop.Environment {
     private final RetryLoop retryLoop;
 
     private @Nullable Future<?> deadlineTimer;
+    /** The attempts that were sent and not rejected. Each may take effect. */
+    private int unrejectedCount;
+
     private String lastFailure = "no response";
     /** A node's own explanation, which says more than another node's connection error. */
     private @Nullable Problem serverProblem;
@@ -80,7 +99,10 @@ final class CallExecution<T> implements RetryLoop.Environment {
     public void sendAttempt(int nodeIndex) {
         Future<Response> response = nodes.get(nodeIndex)
                 .sendRequest(
-                        () -> call.createRequest(NANOSECONDS.toMillis(getAgeNanos())),
+                        () -> {
+                            unrejectedCount++;
+                            return call.createRequest(NANOSECONDS.toMillis(getAgeNanos()));
+                        },
                         call.policy(),
                         /* newConnectionRequired= */ false);
         openAttempts.add(response);
@@ -128,12 +150,22 @@ final class CallExecution<T> implements RetryLoop.Environment {
             return;
         }
         Problem problem = parseBody(response, Problem.class);
-        if (response.status() >= 500) {
+        if (response.status() >= 500 || !recordRejection(problem)) {
             serverProblem = problem;
             recordFailure(nodeIndex, problem.detail());
         } else {
             result.completeExceptionally(new ApiException(problem));
+            if (unrejectedCount == 0) {
+                // An attempt that is still connecting must not be sent now.
+                closeAttempts();
+            }
         }
+    }
+
+    /** Returns whether the 4xx status of {@code problem} shows that the call has changed nothing. */
+    private boolean recordRejection(Problem problem) {
+        unrejectedCount--;
+        return unrejectedCount == 0 || call.method().equals(HttpMethod.GET) || !NODE_REJECTIONS.contains(problem.type());
     }
 
     private void recordFailure(int nodeIndex, @Nullable String cause) {

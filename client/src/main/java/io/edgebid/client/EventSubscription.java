@@ -1,5 +1,6 @@
 package io.edgebid.client;
 
+import io.edgebid.api.EventType;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.edgebid.api.ApiException;
@@ -46,6 +47,9 @@ public final class EventSubscription implements AutoCloseable {
     /** Three heartbeat intervals. */
     private static final long SILENCE_TIMEOUT_MS = 3_000;
 
+    /** A stream without a cursor starts when a node gets the request. Later than this, that is no longer "now". */
+    private static final long MAX_START_DELAY_NANOS = MILLISECONDS.toNanos(2_000);
+
     private static final long MIN_RETRY_DELAY_MS = 20;
     private static final long MAX_RETRY_DELAY_MS = 1_000;
     private static final int MAX_LINE_BYTES = 1 << 20;
@@ -56,6 +60,7 @@ public final class EventSubscription implements AutoCloseable {
     private final EventFilter filter;
     private final Consumer<TaskEvent> listener;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
     private volatile @Nullable Channel channel;
     private @Nullable String cursor;
     private int nodeIndex;
@@ -104,7 +109,10 @@ public final class EventSubscription implements AutoCloseable {
         nodeIndex = (nodeIndex + 1) % nodes.size();
         NodeConnections node = nodes.get(nodeIndex);
         Future<Channel> connection = node.openChannel();
+        // A paused node's kernel accepts the connection, and then the handshake waits.
+        Future<?> timer = loop.schedule(() -> connection.cancel(false), SILENCE_TIMEOUT_MS, MILLISECONDS);
         connection.addListener(_ -> {
+            timer.cancel(false);
             if (connection.isSuccess()) {
                 sendRequest(node, connection.getNow());
             } else {
@@ -157,7 +165,7 @@ public final class EventSubscription implements AutoCloseable {
         return target.toString();
     }
 
-    private void failSubscription(RuntimeException cause) {
+    private void failSubscription(Throwable cause) {
         completion.completeExceptionally(cause);
         close();
     }
@@ -199,11 +207,15 @@ public final class EventSubscription implements AutoCloseable {
             }
             if (body.status == 200) {
                 TaskEvent event = parseLine(line, TaskEvent.class);
+                boolean late = cursor == null && System.nanoTime() - startNanos > MAX_START_DELAY_NANOS;
                 cursor = event.cursor();
                 retryDelayMs = MIN_RETRY_DELAY_MS;
                 try {
+                    if (late) {
+                        listener.accept(TaskEvent.createMarker(EventType.GAP, event.cursor(), event.time(), "late_start"));
+                    }
                     listener.accept(event);
-                } catch (RuntimeException e) {
+                } catch (Throwable e) {
                     failSubscription(e);
                 }
             } else if (body.status < 500) {

@@ -59,6 +59,11 @@ final class NodeDialer {
                                 loop, found, address -> bootstrap.connect(address, url.getPort()), connection)
                         .start());
         onSuccess(connection, result, channel -> {
+            result.addListener(_ -> {
+                if (result.isCancelled()) {
+                    var _ = channel.close();
+                }
+            });
             if (SiteAccess.isEncrypted(url)) {
                 SslHandler tls = new SslHandler(createEngine(offersHttp2), handshakeExecutor);
                 channel.pipeline().addFirst(tls);

@@ -5,7 +5,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides when one call is attempted on which node. It has no I/O or clock of its own, so the simulator runs it too. */
 public final class RetryLoop {
-    private static final int MAX_OPEN_ATTEMPT_COUNT = 3;
+    /** With this many nodes silent, a request that costs a node little goes to all the others at once. */
+    private static final int BROADCAST_THRESHOLD = 3;
+
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The call's transport. */
@@ -45,7 +47,7 @@ public final class RetryLoop {
 
     public void startAttempt() {
         cancelTimer();
-        if (environment.isFinished() || openNodes.cardinality() >= MAX_OPEN_ATTEMPT_COUNT) {
+        if (environment.isFinished()) {
             return;
         }
         long nowNanos = scheduler.nanoTime();
@@ -111,9 +113,20 @@ public final class RetryLoop {
                 : selector.requestDuplicate(nodeIndex, attemptNanos, nowNanos);
         if (delayNanos > 0) {
             setTimer(delayNanos, () -> checkSilence(nodeIndex, attemptNanos));
+        } else if (policy == RetryPolicy.EACH_NODE_ONCE && openNodes.cardinality() >= BROADCAST_THRESHOLD) {
+            broadcastAttempts();
         } else {
             startAttempt();
         }
+    }
+
+    /** Later calls avoid each node until it has answered. */
+    private void broadcastAttempts() {
+        for (int previousCount = -1; attemptedNodes.cardinality() > previousCount; ) {
+            previousCount = attemptedNodes.cardinality();
+            startAttempt();
+        }
+        openNodes.stream().forEach(index -> selector.recordFailure(index, scheduler.nanoTime()));
     }
 
     private void setTimer(long delayNanos, Runnable action) {

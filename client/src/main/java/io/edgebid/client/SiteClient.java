@@ -201,7 +201,8 @@ public final class SiteClient {
     /**
      * Passes each matching event, gap and heartbeat to {@code listener}, on a thread of the transport.
      *
-     * @param cursor that of the last event already handled, {@link TaskEvent#FIRST_CURSOR}, or null for now
+     * @param cursor that of the last event already handled, {@link TaskEvent#FIRST_CURSOR}, or null for now. If the
+     *     stream then starts late, its first line is a gap
      */
     public EventSubscription followEvents(@Nullable String cursor, EventFilter filter, Consumer<TaskEvent> listener) {
         return new EventSubscription(site.loop, site.nodes, authorization, cursor, filter, listener);
@@ -286,7 +287,7 @@ public final class SiteClient {
             String nextAfter = getNextAfter.apply(page);
             return nextAfter == null
                     ? CompletableFuture.completedFuture(items)
-                    : appendPages(path, pageType, getItems, getNextAfter, items, encodeId(nextAfter));
+                    : appendPages(path, pageType, getItems, getNextAfter, items, encodeText(nextAfter));
         });
     }
 
@@ -390,7 +391,11 @@ public final class SiteClient {
     }
 
     private static String encodeId(String id) {
-        return URLEncoder.encode(ApiLimits.checkName("id", id), StandardCharsets.UTF_8)
+        return encodeText(ApiLimits.checkName("id", id));
+    }
+
+    private static String encodeText(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8)
                 .replace("+", "%20");
     }
 }

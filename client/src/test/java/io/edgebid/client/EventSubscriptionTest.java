@@ -83,6 +83,35 @@ class EventSubscriptionTest {
     }
 
     @Test
+    void beginsWithAGapIfTheFirstNodeIsSilent() throws Exception {
+        try (var _ = client.followEvents(null, EventFilter.ALL, events::add)) {
+            StubNode silent = awaitRequestedNode();
+            HttpExchange stream = (silent.equals(first) ? second : first).takeRequest();
+            stream.sendResponseHeaders(200, 0);
+            writeText(stream, formatLine("1-1"));
+
+            assertThat(events.take().type()).isEqualTo(EventType.GAP);
+            assertThat(events.take().type()).isEqualTo(EventType.PENDING);
+        }
+    }
+
+    @Test
+    void failsWithAnErrorOfItsListener() throws Exception {
+        try (EventSubscription subscription = client.followEvents("0", EventFilter.ALL, _ -> {
+            throw new LinkageError("from the listener");
+        })) {
+            HttpExchange stream = awaitRequestedNode().takeRequest();
+            stream.sendResponseHeaders(200, 0);
+            writeText(stream, formatLine("1-1"));
+
+            assertThat(subscription.getCompletion())
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withCauseInstanceOf(LinkageError.class);
+        }
+    }
+
+    @Test
     void endsWhenItsTransportCloses() throws Exception {
         try (EventSubscription subscription = client.followEvents("0", EventFilter.ALL, events::add)) {
             awaitRequestedNode();

@@ -1,5 +1,8 @@
 package io.edgebid.client;
 
+import io.edgebid.api.GuestListing;
+import io.edgebid.api.ApiLimits;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -162,13 +165,80 @@ class SiteClientTest {
     }
 
     @Test
-    void answersUnknownAfterAtMostThreeOpenAttempts() {
+    void answersUnknownAfterOneAttemptForEachSilentNode() {
         URI url = first.getUrl();
         long startNanos = System.nanoTime();
-        assertThat(createClient(url, url, url, url, url).offloadTask("a").join().outcome())
+
+        assertThat(createClient(url, url, url, url).offloadTask("a").join().outcome())
                 .isEqualTo(Outcome.UNKNOWN);
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(1_950));
-        assertThat(first.countUnreadRequests()).isEqualTo(3);
+        assertThat(first.countUnreadRequests()).isEqualTo(4);
+    }
+
+    @Test
+    void findsTheOnlyAnsweringNodeOfALargeSite() throws Exception {
+        URI[] urls = new URI[40];
+        Arrays.fill(urls, first.getUrl());
+        urls[30] = second.getUrl();
+        SiteClient siteClient = createClient(urls);
+
+        var health = siteClient.getHealth();
+        StubNode.sendResponse(second.takeRequest(), HEALTH, false);
+        health.join();
+        var answer = siteClient.offloadTask("a");
+        second.answerRequest(PLACED);
+
+        assertThat(answer.join()).isEqualTo(PLACED);
+    }
+
+    @Test
+    void ignoresANodesRejectionWhileAnotherMayExecuteTheRequest() throws Exception {
+        var answer = client.offloadTask("a");
+        HttpExchange original = first.takeRequest();
+        second.answerRequest(ProblemType.UNAUTHORIZED.createProblem("wrong token"));
+        second.takeRequest();
+        StubNode.sendResponse(original, PLACED, true);
+
+        assertThat(answer.join()).isEqualTo(PLACED);
+    }
+
+    @Test
+    void answersUnknownIfARejectionFollowsALostResponse() throws Exception {
+        var answer = client.offloadTask("a");
+        first.takeRequest().close();
+        second.answerRequest(ProblemType.UNAUTHORIZED.createProblem("wrong token"));
+
+        assertThat(answer.join().outcome()).isEqualTo(Outcome.UNKNOWN);
+    }
+
+    @Test
+    void failsOnceEveryAttemptIsRejected() throws Exception {
+        var answer = client.offloadTask("a");
+        HttpExchange original = first.takeRequest();
+        HttpExchange duplicate = second.takeRequest();
+        StubNode.sendResponse(duplicate, ProblemType.UNAUTHORIZED.createProblem("wrong token"), false);
+        StubNode.sendResponse(original, ProblemType.UNAUTHORIZED.createProblem("wrong token"), true);
+        // A slow host may have started the next pass meanwhile.
+        while (!answer.isDone()) {
+            for (StubNode node : List.of(first, second)) {
+                if (node.countUnreadRequests() > 0) {
+                    node.answerRequest(ProblemType.UNAUTHORIZED.createProblem("wrong token"));
+                }
+            }
+            Thread.sleep(5);
+        }
+
+        assertThatThrownBy(answer::join).cause().isInstanceOf(ApiException.class).hasMessage("wrong token");
+    }
+
+    @Test
+    void followsAGuestCursorThatIsLongerThanAnId() throws Exception {
+        String cursor = "origin/" + "a".repeat(ApiLimits.MAX_NAME_BYTES);
+        var guests = createClient(first.getUrl()).listGuests();
+        first.answerRequest(new GuestListing(List.of(), cursor));
+
+        assertThat(first.answerRequest(new GuestListing(List.of(), null)).getRequestURI().getQuery()).endsWith(cursor);
+        assertThat(guests.join()).isEmpty();
     }
 
     @Test

@@ -10,11 +10,27 @@ final class ArrivalEstimator {
     /** Monotonic clocks differ in rate by at most 1 in this many. */
     private static final int DRIFT_DIVISOR = 50;
 
+    /** A client's threads may write their requests slightly out of order. */
+    private static final int MAX_REORDERING_MS = 100;
+
+    private long latestSentMs = -1;
+    /** False once a send time has fallen, as when a proxy shares the connection among clients. */
+    private boolean monotonic = true;
+
     private boolean hasSample;
     /** The least difference between an arrival on this node's clock and a send time on the client's. */
     private long offsetNanos;
 
     private long sampleNanos;
+
+    /** Takes each send time modulo 2^31, in the order of the headers, and returns it on a clock that does not wrap. */
+    long unwrapSendTime(int headerMs) {
+        // The shifts extend the sign of the 31-bit difference.
+        long sentMs = latestSentMs < 0 ? headerMs : latestSentMs + ((headerMs - (int) latestSentMs) << 1 >> 1);
+        monotonic &= sentMs >= latestSentMs - MAX_REORDERING_MS;
+        latestSentMs = Math.max(latestSentMs, sentMs);
+        return sentMs;
+    }
 
     /** Records that a request sent at {@code sentMs} on the client's clock had arrived by {@code latestArrivalNanos}. */
     void recordRequest(long sentMs, long latestArrivalNanos) {
@@ -27,6 +43,6 @@ final class ArrivalEstimator {
 
     /** Every request of the same read must have been recorded first. */
     long estimateArrivalNanos(long sentMs) {
-        return TimeUnit.MILLISECONDS.toNanos(sentMs) + offsetNanos;
+        return monotonic ? TimeUnit.MILLISECONDS.toNanos(sentMs) + offsetNanos : sampleNanos;
     }
 }

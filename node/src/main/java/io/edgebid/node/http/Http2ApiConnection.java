@@ -56,7 +56,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
     /** As RFC 9113 counts the size of a header list. */
     private static final int HEADER_OVERHEAD_BYTES = 32;
 
-    private static final long UNKNOWN_SEND_TIME = -1;
+    private static final long UNKNOWN_SEND_TIME = Long.MIN_VALUE;
 
     private final ApiServer server;
     private final Channel channel;
@@ -200,7 +200,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
         String sentText = headerSource.findHeader(ApiHeaders.SENT_MS);
         if (sentText != null && !request.isRejected()) {
             try {
-                created.sentMs = ApiRequest.parseInteger(ApiHeaders.SENT_MS, sentText, 0, Integer.MAX_VALUE);
+                created.sentMs = arrivalEstimator.unwrapSendTime(ApiRequest.parseInteger(ApiHeaders.SENT_MS, sentText, 0, Integer.MAX_VALUE));
             } catch (ApiException e) {
                 request.reject(e.getProblem());
             }

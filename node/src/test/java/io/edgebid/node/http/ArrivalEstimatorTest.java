@@ -25,4 +25,14 @@ class ArrivalEstimatorTest {
             assertThat(estimator.estimateArrivalNanos(981L * second)).isEqualTo(fromMillis(1_000.0 * second));
         }
     }
+
+    @Test
+    void datesRequestsAcrossAWrap() {
+        long beforeMs = estimator.unwrapSendTime(Integer.MAX_VALUE - 499);
+        long afterMs = estimator.unwrapSendTime(1_000);
+        estimator.recordRequest(beforeMs, fromMillis(9_000));
+        estimator.recordRequest(afterMs, fromMillis(9_000));
+
+        assertThat(estimator.estimateArrivalNanos(beforeMs)).isEqualTo(fromMillis(7_500));
+    }
 }

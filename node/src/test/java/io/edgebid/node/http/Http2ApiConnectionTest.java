@@ -118,6 +118,15 @@ class Http2ApiConnectionTest {
         assertThat(server.requests.getLast().getAgeNanos()).isGreaterThan(Timing.fromMillis(380));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2147483647, 0", "900000, 5"})
+    void doesNotAgeARequestWhoseSendTimeHasWrappedOrFallen(String firstSentMs, String nextSentMs) {
+        client.sendRequest(OFFLOAD, "edgebid-sent-ms", firstSentMs).body().join();
+        client.sendRequest(OFFLOAD, "edgebid-sent-ms", nextSentMs).body().join();
+
+        assertThat(server.requests.getLast().getAgeNanos()).isBetween(0L, Timing.fromMillis(60_000));
+    }
+
     @Test
     void keepsTheConnectionWhenAReplyFollowsAReset() throws InterruptedException {
         server.firstReplyDelayMs = 200;
