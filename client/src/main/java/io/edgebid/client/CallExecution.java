@@ -1,9 +1,5 @@
 package io.edgebid.client;
 
-import io.netty.handler.codec.http.HttpMethod;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -14,11 +10,15 @@ import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.api.json.Json;
 import io.edgebid.client.NodeConnections.Response;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Attempts one call on a site's nodes until the first definite answer or the deadline. Runs on one event loop. */
@@ -165,7 +165,9 @@ final class CallExecution<T> implements RetryLoop.Environment {
     /** Returns whether the 4xx status of {@code problem} shows that the call has changed nothing. */
     private boolean recordRejection(Problem problem) {
         unrejectedCount--;
-        return unrejectedCount == 0 || call.method().equals(HttpMethod.GET) || !NODE_REJECTIONS.contains(problem.type());
+        return unrejectedCount == 0
+                || call.method().equals(HttpMethod.GET)
+                || !NODE_REJECTIONS.contains(problem.type());
     }
 
     private void recordFailure(int nodeIndex, @Nullable String cause) {

@@ -1,10 +1,10 @@
 package io.edgebid.client;
 
-import io.edgebid.api.EventType;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.edgebid.api.ApiException;
 import io.edgebid.api.EventFilter;
+import io.edgebid.api.EventType;
 import io.edgebid.api.Problem;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.json.Json;
@@ -212,7 +212,8 @@ public final class EventSubscription implements AutoCloseable {
                 retryDelayMs = MIN_RETRY_DELAY_MS;
                 try {
                     if (late) {
-                        listener.accept(TaskEvent.createMarker(EventType.GAP, event.cursor(), event.time(), "late_start"));
+                        listener.accept(
+                                TaskEvent.createMarker(EventType.GAP, event.cursor(), event.time(), "late_start"));
                     }
                     listener.accept(event);
                 } catch (Throwable e) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How to reach one site's API. A token never crosses a network in clear text: {@code http} is for loopback only.
  *
  * @param site whose certificates the nodes must present; required for {@code https}
- * @param authorityPem the certificates of the city's authority; required for {@code https}
+ * @param authorityPem the whole content of the city's authority file, which also lists revocations; required for {@code https}
  */
 public record SiteAccess(
         @Nullable String site,

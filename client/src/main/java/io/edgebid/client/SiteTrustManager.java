@@ -3,6 +3,7 @@ package io.edgebid.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.api.CertificateIdentity;
+import io.edgebid.api.Revocations;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -17,8 +18,8 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
-/** Accepts a server only if the city's authority certified it as a node of {@code site}. */
-record SiteTrustManager(String site, X509TrustManager authority) implements X509TrustManager {
+/** Accepts a server only if the city's authority certified it as a node of {@code site}, and has not revoked that. */
+record SiteTrustManager(String site, X509TrustManager authority, Revocations revocations) implements X509TrustManager {
     static SSLContext createContext(String site, String authorityPem) {
         try {
             KeyStore store = KeyStore.getInstance("JKS");
@@ -32,7 +33,8 @@ record SiteTrustManager(String site, X509TrustManager authority) implements X509
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(store);
-            TrustManager manager = new SiteTrustManager(site, (X509TrustManager) factory.getTrustManagers()[0]);
+            TrustManager manager = new SiteTrustManager(
+                    site, (X509TrustManager) factory.getTrustManagers()[0], Revocations.parse(authorityPem));
             SSLContext context = SSLContext.getInstance("TLSv1.3");
             context.init(null, new TrustManager[] {manager}, null);
             return context;
@@ -58,6 +60,7 @@ record SiteTrustManager(String site, X509TrustManager authority) implements X509
         if (!certifiedSite.equals(site)) {
             throw new CertificateException("the certificate is of site " + certifiedSite + ", expected " + site);
         }
+        revocations.checkNotRevoked(chain[0], 0);
     }
 
     @Override

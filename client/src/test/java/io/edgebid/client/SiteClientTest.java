@@ -1,8 +1,5 @@
 package io.edgebid.client;
 
-import io.edgebid.api.GuestListing;
-import io.edgebid.api.ApiLimits;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiHeaders;
+import io.edgebid.api.ApiLimits;
+import io.edgebid.api.GuestListing;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.Outcome;
 import io.edgebid.api.PlacementAnswer;
@@ -21,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -228,7 +228,10 @@ class SiteClientTest {
             Thread.sleep(5);
         }
 
-        assertThatThrownBy(answer::join).cause().isInstanceOf(ApiException.class).hasMessage("wrong token");
+        assertThatThrownBy(answer::join)
+                .cause()
+                .isInstanceOf(ApiException.class)
+                .hasMessage("wrong token");
     }
 
     @Test
@@ -237,7 +240,10 @@ class SiteClientTest {
         var guests = createClient(first.getUrl()).listGuests();
         first.answerRequest(new GuestListing(List.of(), cursor));
 
-        assertThat(first.answerRequest(new GuestListing(List.of(), null)).getRequestURI().getQuery()).endsWith(cursor);
+        assertThat(first.answerRequest(new GuestListing(List.of(), null))
+                        .getRequestURI()
+                        .getQuery())
+                .endsWith(cursor);
         assertThat(guests.join()).isEmpty();
     }
 

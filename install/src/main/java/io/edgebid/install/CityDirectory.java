@@ -27,13 +27,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The output of {@code city init}. The state is saved before the files that derive from it, so repeating an interrupted
- * command completes it with the same secrets.
+ * The output of {@code city init}. The state is saved before the files that derive from it, so the next command
+ * completes an interrupted one with the same secrets.
  */
 public record CityDirectory(Path root) {
     private static final String STATE_FILE_NAME = "secrets.json";
     private static final String PENDING_DIRECTORY_NAME = "pending";
     private static final String LOCK_FILE_NAME = "city.lock";
+    /** Exists while the generated files may differ from the state. */
+    private static final String INCOMPLETE_FILE_NAME = "incomplete";
 
     /** What {@link #applyInventory} does beyond the default. */
     public enum Option {
@@ -59,6 +61,7 @@ public record CityDirectory(Path root) {
         }
         try (FileChannel _ = acquireLock()) {
             CityState state = readState();
+            completeFiles(state);
             InventoryChange change =
                     InventoryChange.compareMembers(state.inventory().listMembers(), inventory.listMembers(), replaced);
             if (!force) {
@@ -108,6 +111,25 @@ public record CityDirectory(Path root) {
         }
     }
 
+    /** Returns the state, after generating any of its files that an interrupted command has left out. */
+    public CityState recoverState() throws IOException {
+        CityState state = readState();
+        if (!Files.exists(root.resolve(INCOMPLETE_FILE_NAME))) {
+            return state;
+        }
+        try (FileChannel _ = acquireLock()) {
+            CityState current = readState();
+            completeFiles(current);
+            return current;
+        }
+    }
+
+    private void completeFiles(CityState state) throws IOException {
+        if (Files.exists(root.resolve(INCOMPLETE_FILE_NAME))) {
+            var _ = writeFiles(state);
+        }
+    }
+
     public CityState readState() {
         if (!Files.exists(root.resolve(STATE_FILE_NAME))) {
             throw new IllegalArgumentException(
@@ -131,19 +153,23 @@ public record CityDirectory(Path root) {
 
     /** Returns the machines whose files have changed. */
     private List<String> writeFiles(CityState state) throws IOException {
+        // An interrupted command may have changed a machine's files without listing it.
+        boolean interrupted = Files.exists(root.resolve(INCOMPLETE_FILE_NAME));
+        SecretFiles.writePublic(root.resolve(INCOMPLETE_FILE_NAME), "");
         SecretFiles.writeSecret(root.resolve(STATE_FILE_NAME), Json.toPrettyText(state) + "\n");
         DirectoryRevisions revisions = new DirectoryRevisions(state);
         Path latestFile = root.resolve(NodeFiles.DIRECTORY_FILE_NAME);
         writeDirectory(latestFile, revisions.createDirectory(revisions.findLatestRevision()));
         Map<Integer, Path> filesByRevision = new HashMap<>(Map.of(revisions.findLatestRevision(), latestFile));
         Files.createDirectories(getPendingDirectory());
+        String authorities = state.formatAuthorities();
         List<String> changed = new ArrayList<>();
         for (Inventory.SiteEntry site : state.inventory().sites()) {
             int revision = revisions.findRevision(site);
             for (Member member : state.inventory().listMembers(site)) {
                 Path directory = getMachineDirectory(member);
                 List<Object> previousFiles = listFileKeys(directory);
-                writeMachine(state, member);
+                writeMachine(state, member, authorities);
                 Path file = directory.resolve(NodeFiles.DIRECTORY_FILE_NAME);
                 Path shared = filesByRevision.putIfAbsent(revision, file);
                 if (shared == null) {
@@ -151,7 +177,7 @@ public record CityDirectory(Path root) {
                 } else {
                     linkFile(file, shared);
                 }
-                if (!listFileKeys(directory).equals(previousFiles)) {
+                if (interrupted || !listFileKeys(directory).equals(previousFiles)) {
                     changed.add(member.getName());
                     SecretFiles.writePublic(
                             getPendingDirectory().resolve(member.getName()),
@@ -167,6 +193,7 @@ public record CityDirectory(Path root) {
         for (Role role : Role.values()) {
             writeClient(state, role);
         }
+        Files.delete(root.resolve(INCOMPLETE_FILE_NAME));
         return changed;
     }
 
@@ -186,7 +213,7 @@ public record CityDirectory(Path root) {
         return keys;
     }
 
-    private void writeMachine(CityState state, Member member) throws IOException {
+    private void writeMachine(CityState state, Member member, String authorities) throws IOException {
         Path directory = getMachineDirectory(member);
         NodeFiles.Options options = new NodeFiles.Options(
                 member.getDataDirectory().toString(),
@@ -202,7 +229,7 @@ public record CityDirectory(Path root) {
                         Stream.of(Role.values()).map(role -> TokenFile.Entry.of(role, accepted.getToken(role))))
                 .toList();
         TokenFile.of(tokens).write(directory.resolve(NodeFiles.TOKEN_FILE_NAME));
-        SecretFiles.writePublic(directory.resolve(NodeFiles.AUTHORITY_FILE_NAME), state.formatAuthorities());
+        SecretFiles.writePublic(directory.resolve(NodeFiles.AUTHORITY_FILE_NAME), authorities);
         SecretFiles.writePublic(directory.resolve(UnitFile.NAME), SystemdUnit.formatUnit(member));
         SecretFiles.writePublic(directory.resolve(AppArmorProfile.FILE_NAME), AppArmorProfile.formatProfile(member));
     }

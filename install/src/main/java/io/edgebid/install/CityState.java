@@ -1,7 +1,10 @@
 package io.edgebid.install;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
+import io.edgebid.api.CertificateIdentity;
+import io.edgebid.api.Revocations;
 import io.edgebid.install.Inventory.Member;
 import io.edgebid.install.RotatingSecret.Stage;
 import io.edgebid.node.config.TokenFile;
@@ -10,11 +13,13 @@ import io.edgebid.node.tls.CertificateAuthority;
 import io.edgebid.node.tls.Credential;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +124,21 @@ public record CityState(
         CityState state =
                 new CityState(VERSION, newInventory, authority, tokens, machines, previous.isEmpty() ? null : previous);
         state.machines.replaceAll((name, machine) -> revoked.contains(name) ? machine.revokeCertificates() : machine);
+        Map<String, Integer> siteMinimums = findSiteMinGenerations();
+        Map<String, Integer> siteGenerations = findSiteMinimums(MachineState::generation);
+        for (Member member : newInventory.listMembers()) {
+            String siteId = member.site().id();
+            MachineState machine = state.getMachine(member);
+            if (machine.credential == null) {
+                // An added machine joins its site's generation, and any rotation in progress.
+                state.machines.put(
+                        member.getName(),
+                        new MachineState(
+                                Math.max(machine.generation, siteGenerations.getOrDefault(siteId, 0)),
+                                Math.max(machine.minGeneration, siteMinimums.getOrDefault(siteId, 0)),
+                                null));
+            }
+        }
         return state.issueMissingSecrets();
     }
 
@@ -201,11 +221,40 @@ public record CityState(
         return requireNonNull(tokens.get(siteId));
     }
 
-    /** Returns the certificates of the trusted authorities in PEM format. */
+    /** Returns the authority file: the {@link Revocations}, and the certificates of the trusted authorities in PEM format. */
     public String formatAuthorities() {
-        return String.join(
-                "",
-                authority.listAccepted().stream().map(Credential::certificate).toList());
+        return listRevocations().formatLines()
+                + String.join(
+                        "",
+                        authority.listAccepted().stream()
+                                .map(Credential::certificate)
+                                .toList());
+    }
+
+    /** Lists a machine only if it differs from its site, so that an added one changes no other site's files. */
+    private Revocations listRevocations() {
+        Map<String, Integer> siteMinimums = findSiteMinGenerations();
+        Map<String, Integer> minimums = new HashMap<>();
+        siteMinimums.forEach((site, minimum) -> minimums.put(Revocations.formatSitePattern(site), minimum));
+        minimums.values().removeIf(minimum -> minimum == 0);
+        machines.forEach((name, machine) -> {
+            if (machine.minGeneration > siteMinimums.getOrDefault(parseSiteId(name), 0)) {
+                minimums.put(
+                        new CertificateIdentity(parseSiteId(name), parseIndex(name)).formatUri(),
+                        machine.minGeneration);
+            }
+        });
+        return new Revocations(minimums);
+    }
+
+    /** Returns the lowest valid generation among each site's machines. It never falls, since an added one starts there. */
+    Map<String, Integer> findSiteMinGenerations() {
+        return findSiteMinimums(MachineState::minGeneration);
+    }
+
+    private Map<String, Integer> findSiteMinimums(Function<MachineState, Integer> getValue) {
+        return inventory.listMembers().stream()
+                .collect(toMap(member -> member.site().id(), member -> getValue.apply(getMachine(member)), Math::min));
     }
 
     public Credential getCredential(Member member) {

@@ -52,8 +52,10 @@ record DirectoryRevisions(CityState state) {
     DirectoryFile createDirectory(int revision) {
         // A removed machine stays in the list as absent, or other sites would take it for an added one.
         Map<String, Integer> revokedCounts = new HashMap<>();
+        Map<String, Integer> siteMinimums = state.findSiteMinGenerations();
         state.machines().forEach((name, machine) -> {
-            if (machine.minGeneration() > 0) {
+            if (machine.credential() == null
+                    || machine.minGeneration() > siteMinimums.getOrDefault(CityState.parseSiteId(name), 0)) {
                 revokedCounts.merge(CityState.parseSiteId(name), CityState.parseIndex(name) + 1, Math::max);
             }
         });

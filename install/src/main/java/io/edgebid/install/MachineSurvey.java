@@ -67,8 +67,18 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
         }
     }
 
-    /** Asks each member until its status meets {@code condition} or {@code timeout} has passed, and at least once. */
+    /** Asks until all members meet {@code condition} or {@code timeout} has passed. The result is of one pass over all. */
     public List<MachineStatus> pollMachines(List<Member> members, Predicate<MachineStatus> condition, Duration timeout)
+            throws IOException {
+        return pollMachines(members, condition, timeout, this::queryMachines);
+    }
+
+    interface BatchQuery {
+        List<MachineStatus> queryMachines(List<Member> members) throws IOException;
+    }
+
+    static List<MachineStatus> pollMachines(
+            List<Member> members, Predicate<MachineStatus> condition, Duration timeout, BatchQuery query)
             throws IOException {
         long startNanos = System.nanoTime();
         Map<String, MachineStatus> statuses = new LinkedHashMap<>();
@@ -76,13 +86,19 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
         while (true) {
             for (List<Member> batch :
                     remaining.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
-                queryMachines(batch).forEach(status -> statuses.put(status.machine(), status));
+                query.queryMachines(batch).forEach(status -> statuses.put(status.machine(), status));
             }
+            boolean askedAll = remaining.size() == members.size();
             remaining = remaining.stream()
                     .filter(member -> !condition.test(statuses.get(member.getName())))
                     .toList();
             if (remaining.isEmpty() || System.nanoTime() - startNanos >= timeout.toNanos()) {
-                return List.copyOf(statuses.values());
+                if (askedAll) {
+                    return List.copyOf(statuses.values());
+                }
+                // One that met the condition earlier may have failed since.
+                remaining = members;
+                continue;
             }
             try {
                 Thread.sleep(RETRY_INTERVAL);
@@ -96,21 +112,23 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
     private List<MachineStatus> queryMachines(List<Member> members) throws IOException {
         try (ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
             List<CompletableFuture<MachineStatus>> queries = new ArrayList<>();
+            String authorities = state.formatAuthorities();
             for (Member member : members) {
-                queries.add(queryMachine(transport, member));
+                queries.add(queryMachine(transport, member, authorities));
             }
             return queries.stream().map(CompletableFuture::join).toList();
         }
     }
 
-    private CompletableFuture<MachineStatus> queryMachine(ClientTransport transport, Member member) throws IOException {
+    private CompletableFuture<MachineStatus> queryMachine(ClientTransport transport, Member member, String authorities)
+            throws IOException {
         Path configFile = directory.getMachineDirectory(member).resolve(NodeFiles.CONFIG_FILE_NAME);
         String expectedDigest =
                 ConfigFiles.of(configFile, NodeConfig.read(configFile)).computeDigest();
         String siteId = member.site().id();
         URI url = member.machine().address().toApiUrl();
         SiteAccess access = new SiteAccess(
-                siteId, List.of(url), state.getTokens(siteId).active().readOnly(), state.formatAuthorities());
+                siteId, List.of(url), state.getTokens(siteId).active().readOnly(), authorities);
         return new SiteClient(transport, access)
                 .getNode()
                 .handle((node, failure) -> node == null

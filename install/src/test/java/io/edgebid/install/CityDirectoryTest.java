@@ -122,6 +122,48 @@ class CityDirectoryTest {
     }
 
     @Test
+    void machineAddedAfterARotationChangesOnlyItsSite() throws IOException {
+        for (Stage stage : List.of(Stage.ACTIVATE, Stage.FINISH)) {
+            city.replaceState(city.readState(), city.readState().rotateCertificates(stage, _ -> true));
+        }
+
+        assertThat(applyInventory(addMachine(TEXT, "b", 1)).changed()).containsExactly("b.0", "b.1");
+        assertThat(city.readState().listPendingStages()).isEmpty();
+    }
+
+    @Test
+    void nextCommandGeneratesTheFilesOfAnInterruptedStage() throws IOException {
+        CityState rotated = interruptRotation();
+
+        city.recoverState();
+
+        assertThat(city.root().resolve("machines/b.0/certificate.pem"))
+                .hasContent(
+                        rotated.getCredential(rotated.inventory().listMembers().getLast())
+                                .certificate());
+    }
+
+    @Test
+    void machineWhoseFilesChangedJustBeforeAnInterruptionIsPending() throws IOException {
+        interruptRotation();
+
+        applyInventory(TEXT);
+
+        assertThat(city.getPendingDirectory().resolve("a.1")).isRegularFile();
+    }
+
+    /** Stops after the files of a.1, which a directory keeps from being listed as pending. */
+    private CityState interruptRotation() throws IOException {
+        FileTrees.deleteTree(city.getPendingDirectory());
+        Path obstacle = city.getPendingDirectory().resolve("a.1.new");
+        Files.createDirectories(obstacle.resolve("entry"));
+        CityState rotated = city.readState().rotateCertificates(Stage.ACTIVATE, _ -> true);
+        assertThatThrownBy(() -> city.replaceState(city.readState(), rotated)).isInstanceOf(IOException.class);
+        FileTrees.deleteTree(obstacle);
+        return rotated;
+    }
+
+    @Test
     void refusedChangesChangeNoFile() throws IOException {
         assertThatThrownBy(() -> applyInventory(TEXT.replace("id: b", "id: c")))
                 .hasMessageContaining("no longer has site b");

@@ -127,8 +127,8 @@ public final class CityCommand {
             return new MachineSurvey(new CityDirectory(path), state);
         }
 
-        CityState readState() {
-            CityState state = new CityDirectory(path).readState();
+        CityState readState() throws IOException {
+            CityState state = new CityDirectory(path).recoverState();
             for (String siteId : sites) {
                 if (!state.tokens().containsKey(siteId)) {
                     throw new IllegalArgumentException("the city has no site " + siteId);

@@ -1,6 +1,5 @@
 package io.edgebid.node.executor;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tracks the directories that no task may see, also after they are renamed or replaced. */
 final class PrivatePaths implements AutoCloseable {
@@ -83,7 +83,8 @@ final class PrivatePaths implements AutoCloseable {
         }
         List<Path> replaced = Stream.concat(
                         fileKeysByMountPoint.keySet().stream()
-                                .filter(path -> Files.exists(path) && !readFileKey(path).equals(fileKeysByMountPoint.get(path))),
+                                .filter(path -> Files.exists(path)
+                                        && !readFileKey(path).equals(fileKeysByMountPoint.get(path))),
                         uncheckedDirectories.stream().filter(this::isExposed))
                 .distinct()
                 .toList();

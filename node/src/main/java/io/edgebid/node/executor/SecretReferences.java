@@ -1,20 +1,17 @@
 package io.edgebid.node.executor;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import io.edgebid.api.json.Json;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces each {@code {secret:NAME}} in the parameters of one process's tasks with a file of its model's {@code secret_directory}. */
@@ -60,7 +57,8 @@ final class SecretReferences {
     synchronized String redactSecretsAndParameters(String line) {
         Redaction redaction = new Redaction(line);
         recentParameters.stream()
-                .flatMap(parameters -> Stream.concat(Stream.of(parameters), parameters.lines().map(String::strip)))
+                .flatMap(parameters ->
+                        Stream.concat(Stream.of(parameters), parameters.lines().map(String::strip)))
                 .filter(text -> text.length() >= MIN_PARAMETERS_LENGTH)
                 .forEach(text -> redaction.markText(text, "{parameters}"));
         return markSecrets(redaction).formatLine();

@@ -13,9 +13,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     /** Those of them that occupy memory with TLS state, a request or a response. */
     private final SequencedSet<Channel> bufferingChannels = new LinkedHashSet<>();
 
-    private final Map<Channel, String> tokenDigestsByChannel = new HashMap<>();
+    private final Map<Channel, Set<String>> tokenDigestsByChannel = new HashMap<>();
     private final Map<String, Role> rolesByDigest = new HashMap<>();
     private @Nullable Function<ByteBufAllocator, SslHandler> tlsHandlerFactory;
     private int connectionCount;
@@ -97,8 +99,8 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     public void replaceTokens(TokenFile tokens) {
         rolesByDigest.clear();
         tokens.tokens().forEach(entry -> rolesByDigest.put(entry.sha256(), entry.role()));
-        Map.copyOf(tokenDigestsByChannel).forEach((channel, digest) -> {
-            if (!rolesByDigest.containsKey(digest)) {
+        Map.copyOf(tokenDigestsByChannel).forEach((channel, digests) -> {
+            if (!rolesByDigest.keySet().containsAll(digests)) {
                 var _ = channel.close();
             }
         });
@@ -173,7 +175,9 @@ public final class ApiServer extends ChannelInitializer<Channel> {
         if (role != null) {
             unauthenticatedChannels.remove(channel);
             bufferingChannels.remove(channel);
-            tokenDigestsByChannel.put(channel, digest);
+            tokenDigestsByChannel
+                    .computeIfAbsent(channel, _ -> HashSet.newHashSet(1))
+                    .add(digest);
         }
         return role;
     }

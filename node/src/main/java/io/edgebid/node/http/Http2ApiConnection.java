@@ -200,7 +200,8 @@ final class Http2ApiConnection extends Http2EventAdapter {
         String sentText = headerSource.findHeader(ApiHeaders.SENT_MS);
         if (sentText != null && !request.isRejected()) {
             try {
-                created.sentMs = arrivalEstimator.unwrapSendTime(ApiRequest.parseInteger(ApiHeaders.SENT_MS, sentText, 0, Integer.MAX_VALUE));
+                created.sentMs = arrivalEstimator.unwrapSendTime(
+                        ApiRequest.parseInteger(ApiHeaders.SENT_MS, sentText, 0, Integer.MAX_VALUE));
             } catch (ApiException e) {
                 request.reject(e.getProblem());
             }

@@ -1,5 +1,6 @@
 package io.edgebid.node.tls;
 
+import static io.edgebid.api.Revocations.RANDOM_SERIAL_BITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -20,7 +21,6 @@ import java.util.regex.Pattern;
 /** The encodings of certificates and keys. It uses only the JDK, since Bouncy Castle costs start-up time and memory. */
 final class Certificates {
     private static final Pattern PRIVATE_KEY_PATTERN = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)");
-    private static final int RANDOM_SERIAL_BITS = 120;
 
     private Certificates() {}
 
@@ -54,9 +54,5 @@ final class Certificates {
         return BigInteger.valueOf(generation)
                 .shiftLeft(RANDOM_SERIAL_BITS)
                 .add(new BigInteger(RANDOM_SERIAL_BITS, new SecureRandom()));
-    }
-
-    static int readGeneration(X509Certificate certificate) {
-        return certificate.getSerialNumber().shiftRight(RANDOM_SERIAL_BITS).intValue();
     }
 }

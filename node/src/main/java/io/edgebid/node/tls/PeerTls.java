@@ -1,6 +1,9 @@
 package io.edgebid.node.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.edgebid.api.CertificateIdentity;
+import io.edgebid.api.Revocations;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.node.config.SecretFiles;
 import io.netty.buffer.ByteBufAllocator;
@@ -42,6 +45,7 @@ public final class PeerTls {
     public static final String BLOB_PROTOCOL = "edgebid-blobs/1";
 
     private final X509Certificate[] authorities;
+    private final Revocations revocations;
     private final X509Certificate[] chain;
     private final PrivateKey key;
     private final SslProvider provider;
@@ -52,9 +56,15 @@ public final class PeerTls {
     private @Nullable SslContext apiContext;
     private @Nullable SslContext blobClientContext;
 
-    private PeerTls(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key, SslProvider provider)
+    private PeerTls(
+            X509Certificate[] authorities,
+            Revocations revocations,
+            X509Certificate[] chain,
+            PrivateKey key,
+            SslProvider provider)
             throws SSLException {
         this.authorities = authorities;
+        this.revocations = revocations;
         this.chain = chain;
         this.key = key;
         this.provider = provider;
@@ -87,6 +97,7 @@ public final class PeerTls {
             X509Certificate[] chain = Certificates.parseCertificates(certificate);
             PeerTls tls = new PeerTls(
                     Certificates.parseCertificates(authority),
+                    Revocations.parse(new String(authority, UTF_8)),
                     chain,
                     Certificates.parsePrivateKey(key, chain[0]),
                     provider);
@@ -161,11 +172,7 @@ public final class PeerTls {
     /** Checks the peer of a handshake, which may have completed under earlier credentials, against these. */
     public void checkNotRevoked(SSLEngine engine, int minGeneration) throws SSLException, CertificateException {
         Certificate[] peerChain = engine.getSession().getPeerCertificates();
-        int generation = Certificates.readGeneration((X509Certificate) peerChain[0]);
-        if (generation < minGeneration) {
-            throw new CertificateException("its certificate is revoked: the generation must be at least "
-                    + minGeneration + ", got " + generation);
-        }
+        revocations.checkNotRevoked((X509Certificate) peerChain[0], minGeneration);
         if (findAuthority(peerChain).isEmpty()) {
             throw new CertificateException("the authority of its certificate is no longer trusted");
         }

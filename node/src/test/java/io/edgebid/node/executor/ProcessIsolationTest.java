@@ -199,7 +199,8 @@ class ProcessIsolationTest {
 
         try (ProcessWorker worker = new ProcessWorker(directory, config)) {
             ProcessWorker.Task covered = startScript(
-                    worker, "cd shared; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done; sleep 2; echo vault/*");
+                    worker,
+                    "cd shared; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done; sleep 2; echo vault/*");
             covered.waitUntilReady();
             relinkSecrets("shared/vault/second");
             writeFiles("shared/go");

@@ -1,12 +1,12 @@
 package io.edgebid.node.executor;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.api.json.Json;
 import io.edgebid.node.config.SecretFiles;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,7 +57,8 @@ class SecretReferencesTest {
         String json = Json.toText(parameters);
 
         assertThat(List.of(json, json.replace("é", "\\u00e9"), Json.toText(json)))
-                .map(text -> secrets.redactSecretsAndParameters("got " + text + " at 0").replaceAll("[\\\\\"]", ""))
+                .map(text -> secrets.redactSecretsAndParameters("got " + text + " at 0")
+                        .replaceAll("[\\\\\"]", ""))
                 .containsOnly("got {parameters} at 0");
         assertThat(parameters.lines().map(secrets::redactSecretsAndParameters).map(String::strip))
                 .containsOnly("{parameters}");

@@ -62,6 +62,17 @@ class ApiAccessTest {
     }
 
     @Test
+    void closesAConnectionThatCarriedTheRemovedTokenBeforeAnother() {
+        EmbeddedChannel shared = new EmbeddedChannel(server);
+        sendText(shared, formatRequest("GET /livez", "reader") + formatRequest("GET /livez", "operator"));
+        assertThat(shared.isOpen()).isTrue();
+
+        server.replaceTokens(TokenFile.of(List.of(OPERATOR)));
+
+        assertThat(shared.isOpen()).isFalse();
+    }
+
+    @Test
     void refusesTheDigestAsAToken() {
         assertThat(sendText(new EmbeddedChannel(server), formatRequest("GET /v1/site", OPERATOR.sha256())))
                 .startsWith("HTTP/1.1 401");
