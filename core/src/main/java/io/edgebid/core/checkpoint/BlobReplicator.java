@@ -13,6 +13,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlob;
 import io.edgebid.core.proto.StoreBlobResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
  * here is durable: whoever names a blob repeats its message until it has taken effect.
  */
 public final class BlobReplicator {
-    /** Bounds the buffers of the blobs in transfer. */
+    /** Bounds the buffers of the blobs in transfer. A copy that only waits for its last voter does not count. */
     private static final int MAX_COPY_COUNT = 16;
     /** Leaves room for the others while one source is unreachable. */
     private static final int MAX_COPY_COUNT_PER_SOURCE = 8;
@@ -52,6 +54,9 @@ public final class BlobReplicator {
     private static final class Copy {
         final long id;
         final Set<Integer> holders = new TreeSet<>();
+        /** The voters whose last attempt has failed. */
+        final Set<Integer> failedNodes = new HashSet<>();
+
         Request request;
         long sentNanos;
         long durableNanos = Timing.NEVER;
@@ -69,6 +74,7 @@ public final class BlobReplicator {
     private final Map<RequestKey, Request> periodicRequests = new LinkedHashMap<>();
     private final Map<RequestKey, Copy> copies = new LinkedHashMap<>();
     private final List<Output.NodeFrame> frames = new ArrayList<>();
+    private final Set<Integer> slowDiskNodes = new HashSet<>();
     private boolean startDue;
 
     public BlobReplicator(LeaderContext context, Quorum quorum, WorkerLeases workers) {
@@ -86,6 +92,14 @@ public final class BlobReplicator {
         } else {
             (key.urgent() ? urgentRequests : periodicRequests).put(key, request);
             startDue = true;
+        }
+    }
+
+    void setDiskSlow(int node, boolean slow) {
+        if (slow) {
+            slowDiskNodes.add(node);
+        } else {
+            slowDiskNodes.remove(node);
         }
     }
 
@@ -150,12 +164,18 @@ public final class BlobReplicator {
 
     private void startCopies(Map<RequestKey, Request> requests) {
         Iterator<Map.Entry<RequestKey, Request>> iterator = requests.entrySet().iterator();
-        while (copies.size() < MAX_COPY_COUNT && iterator.hasNext()) {
+        List<Source> busySources = copies.values().stream()
+                .filter(copy -> copy.durableNanos == Timing.NEVER)
+                .map(copy -> copy.request.source())
+                .collect(Collectors.toCollection(ArrayList::new));
+        while (busySources.size() < MAX_COPY_COUNT && iterator.hasNext()) {
             Map.Entry<RequestKey, Request> entry = iterator.next();
             Request request = entry.getValue();
             if (context.getAge(request.nanos()) > Timing.OUTAGE_TIMEOUT) {
                 iterator.remove();
-            } else if (!copies.containsKey(entry.getKey()) && hasRoomFor(request.source())) {
+            } else if (!copies.containsKey(entry.getKey())
+                    && Collections.frequency(busySources, request.source()) < MAX_COPY_COUNT_PER_SOURCE) {
+                busySources.add(request.source());
                 Copy copy = new Copy(context.generateId(), request);
                 copies.put(entry.getKey(), copy);
                 iterator.remove();
@@ -164,37 +184,35 @@ public final class BlobReplicator {
         }
     }
 
-    private boolean hasRoomFor(Source source) {
-        return copies.values().stream()
-                        .filter(copy -> copy.request.source().equals(source))
-                        .count()
-                < MAX_COPY_COUNT_PER_SOURCE;
-    }
-
     private void recordResult(RequestKey key, Copy copy, int node, boolean stored) {
         if (!stored) {
-            if (copy.durableNanos == Timing.NEVER) {
+            copy.failedNodes.add(node);
+            long remainingCount = quorum.getVoters().stream()
+                    .filter(voter -> copy.holders.contains(voter) || !copy.failedNodes.contains(voter))
+                    .count();
+            if (copy.durableNanos == Timing.NEVER && (isCrossingSites(copy) || remainingCount < getRequiredCount())) {
                 removeCopy(key);
             }
-        } else if (copy.holders.add(node)
-                && !finishIfStored(key, copy)
-                && copy.holders.size() == 1
-                && !context.isLocal(copy.request.source().site())) {
+            return;
+        }
+        boolean crossing = isCrossingSites(copy);
+        copy.failedNodes.remove(node);
+        if (copy.holders.add(node) && !finishIfStored(key, copy) && crossing) {
             instructVoters(copy);
         }
     }
 
     private boolean finishIfStored(RequestKey key, Copy copy) {
         List<Integer> voters = quorum.getVoters();
-        long diskCount = voters.stream().filter(copy.holders::contains).count();
-        if (diskCount < Math.clamp(voters.size(), 1, Site.QUORUM_VOTER_COUNT)) {
+        if (voters.stream().filter(copy.holders::contains).count() < getRequiredCount()) {
             return false;
         }
         if (copy.durableNanos == Timing.NEVER) {
             copy.durableNanos = context.getNowNanos();
+            startDue = true;
         }
         if (context.getAge(copy.durableNanos) < LAST_VOTER_TIMEOUT
-                && voters.stream().anyMatch(voter -> !copy.holders.contains(voter) && workers.isReporting(voter))) {
+                && voters.stream().anyMatch(voter -> !copy.holders.contains(voter) && isHealthy(voter))) {
             return false;
         }
         removeCopy(key);
@@ -202,30 +220,62 @@ public final class BlobReplicator {
         return true;
     }
 
+    private int getRequiredCount() {
+        return Math.clamp(quorum.getVoters().size(), 1, Site.QUORUM_VOTER_COUNT);
+    }
+
+    private boolean isHealthy(int node) {
+        return workers.isReporting(node) && !slowDiskNodes.contains(node);
+    }
+
+    /** Returns whether no node of this site has the blob yet, and its source is another site. */
+    private boolean isCrossingSites(Copy copy) {
+        return copy.holders.isEmpty() && !context.isLocal(copy.request.source().site());
+    }
+
+    /** Leaves out a voter with a slow disk while the others suffice. It repairs its disk at its own rate. */
+    private List<Integer> listReceivers(Copy copy) {
+        List<Integer> voters = quorum.getVoters();
+        if (isCrossingSites(copy)) {
+            int self = context.getNode().index();
+            return List.of(
+                    slowDiskNodes.contains(self)
+                            ? voters.stream()
+                                    .filter(this::isHealthy)
+                                    .findFirst()
+                                    .orElse(self)
+                            : self);
+        }
+        long usableCount = voters.stream()
+                .filter(voter ->
+                        copy.holders.contains(voter) || (isHealthy(voter) && !copy.failedNodes.contains(voter)))
+                .count();
+        return voters.stream()
+                .filter(voter -> !copy.holders.contains(voter))
+                .filter(voter -> usableCount < getRequiredCount() || !slowDiskNodes.contains(voter))
+                .toList();
+    }
+
     private void removeCopy(RequestKey key) {
         copies.remove(key);
         startDue = true;
     }
 
-    /** A blob crosses the link between two sites once: this node fetches it, and the other voters from this node. */
+    /** A blob crosses the link between two sites once: one voter fetches it, and the others from that one. */
     private void instructVoters(Copy copy) {
         copy.sentNanos = context.getNowNanos();
         Source source = copy.request.source();
         StoreBlob.Builder store = StoreBlob.newBuilder().setCopyId(copy.id).setBlob(copy.request.blob());
-        List<Integer> receivers = quorum.getVoters();
         if (context.isLocal(source.site())) {
             store.setSourceSite(source.site()).addAllSourceNodes(source.nodes()).addAllSourceNodes(copy.holders);
         } else if (copy.holders.isEmpty()) {
             store.setSourceSite(source.site()).addAllSourceNodes(source.nodes());
-            receivers = List.of(context.getNode().index());
         } else {
             store.setSourceSite(context.getSiteId()).addAllSourceNodes(copy.holders);
         }
         Frame frame = Frame.newBuilder()
                 .setBlobCommand(BlobCommand.newBuilder().setStore(store))
                 .build();
-        receivers.stream()
-                .filter(node -> !copy.holders.contains(node))
-                .forEach(node -> frames.add(new Output.NodeFrame(node, frame)));
+        listReceivers(copy).forEach(node -> frames.add(new Output.NodeFrame(node, frame)));
     }
 }

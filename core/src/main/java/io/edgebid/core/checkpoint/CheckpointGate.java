@@ -52,6 +52,7 @@ public final class CheckpointGate {
     }
 
     public void handleWorkerReport(int node, WorkerReport report) {
+        replicator.setDiskSlow(node, report.getDiskSlow());
         for (ExecutionStatus status : report.getExecutionsList()) {
             if (lacksBlob(status.getCheckpoint())) {
                 WorkerReport.Builder passed = report.toBuilder().clearExecutions();

@@ -25,6 +25,7 @@ public final class Worker {
     private final long incarnation;
     private final TaskExecutor executor;
     private final Consumer<WorkerReport> reportSender;
+    private final BlobStore blobs;
     private final ModelCache models;
     private final HeldLeases leases;
     private final PreparationRunner preparations;
@@ -46,6 +47,7 @@ public final class Worker {
             Consumer<WorkerReport> reportSender) {
         this.incarnation = incarnation;
         this.executor = executor;
+        this.blobs = blobs;
         this.reportSender = reportSender;
         this.models = new ModelCache(executor, listener, this::listTasks);
         this.leases = new HeldLeases(executor.getKillMarginNanos());
@@ -263,6 +265,7 @@ public final class Worker {
                 .setFormatVersion(Ledger.FORMAT_VERSION)
                 .setEvacuating(evacuation != null)
                 .setShuttingDown(shuttingDown)
+                .setDiskSlow(blobs.isDiskSlow())
                 .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())

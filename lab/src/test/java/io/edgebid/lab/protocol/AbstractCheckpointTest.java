@@ -18,10 +18,13 @@ import java.util.List;
 abstract class AbstractCheckpointTest extends AbstractLongStopTest {
     StateRecorder states;
     int stateSize = Checkpoints.MAX_STATE_BYTES;
+    /** These tasks keep their current state. */
+    List<String> frozenTaskIds = List.of();
 
     void startCity(CityFixture.Builder builder) {
         city = builder.startCity();
-        states = new StateRecorder(city.getSimulation(), (_, _) -> stateSize);
+        states = new StateRecorder(
+                city.getSimulation(), (spec, _) -> frozenTaskIds.contains(spec.getId()) ? 0 : stateSize);
     }
 
     /** Starts an origin and a host that run their tasks on machine {@link #WORKER}, and runs a task at the origin. */
@@ -66,6 +69,13 @@ abstract class AbstractCheckpointTest extends AbstractLongStopTest {
     void freezeState() {
         stateSize = 0;
         city.advanceMillis(12_000);
+    }
+
+    SimulatedNode findFollower() {
+        return city.listNodes(ORIGIN).stream()
+                .filter(node -> node.getStatus().voter() && !node.getStatus().leader())
+                .findFirst()
+                .orElseThrow();
     }
 
     static boolean isChunk(Transmission sent) {

@@ -194,13 +194,6 @@ class BlobStorageTest extends AbstractCheckpointTest {
         assertThat(restored.getInitialState().size()).isEqualTo(Checkpoints.MAX_STATE_BYTES);
     }
 
-    private SimulatedNode findFollower() {
-        return city.listNodes(ORIGIN).stream()
-                .filter(node -> node.getStatus().voter() && !node.getStatus().leader())
-                .findFirst()
-                .orElseThrow();
-    }
-
     private static void corruptBlobs(SimulatedNode node) throws IOException {
         for (String name : listBlobFiles(node)) {
             try (Disk.File file = node.getDisk().openFile(name)) {

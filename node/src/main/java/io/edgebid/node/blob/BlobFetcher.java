@@ -1,5 +1,6 @@
 package io.edgebid.node.blob;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
@@ -21,7 +22,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
-/** Copies blobs from other nodes to this node's disk, a few at a time, from whichever source answers. */
+/** Copies blobs from other nodes, or from this node's worker, to a destination: a few at a time, from whichever source answers. */
 final class BlobFetcher {
     /** Each needs a buffer of up to 1 MiB. */
     private static final int MAX_ACTIVE_COUNT = 16;
@@ -41,6 +42,14 @@ final class BlobFetcher {
         UNREACHABLE
     }
 
+    interface Destination {
+        /** Returns whether the blob need not be fetched. */
+        boolean touchBlob(BlobReference blob);
+
+        /** {@code data} is valid until {@code onStored} runs. */
+        void storeBlob(BlobReference blob, ByteString data, Runnable onStored);
+    }
+
     private static final class Fetch {
         final BlobReference blob;
         /** The first is being asked. */
@@ -58,7 +67,7 @@ final class BlobFetcher {
             this.blob = blob;
         }
 
-        /** Once all chunks have arrived, it only waits for the disk. */
+        /** Once all chunks have arrived, it only waits for the destination. */
         boolean isWaitingFor(NodeId source) {
             return missingChunks != 0 && sources.getFirst().equals(source);
         }
@@ -69,23 +78,31 @@ final class BlobFetcher {
     private final FrameSender sender;
     private final LocalBlobs blobs;
     private final BufferPool buffers;
+    private final Destination destination;
     private final Map<BlobReference, Fetch> fetches = new HashMap<>();
     private final List<Fetch> activeFetches = new ArrayList<>();
     private final Queue<Fetch> waitingFetches = new ArrayDeque<>();
     private final Map<NodeId, Long> timeoutNanosBySource = new HashMap<>();
     private long requestCount;
 
-    BlobFetcher(NodeId self, EventLoop loop, FrameSender sender, LocalBlobs blobs, BufferPool buffers) {
+    BlobFetcher(
+            NodeId self,
+            EventLoop loop,
+            FrameSender sender,
+            LocalBlobs blobs,
+            BufferPool buffers,
+            Destination destination) {
         this.self = self;
         this.loop = loop;
         this.sender = sender;
         this.blobs = blobs;
         this.buffers = buffers;
+        this.destination = destination;
     }
 
     /** Runs {@code onEnded} once, perhaps inside this call, unless a later call for this blob and caller replaces it. */
     void fetchBlob(BlobReference blob, List<NodeId> sources, Object caller, Consumer<Result> onEnded) {
-        if (blobs.touchBlob(blob)) {
+        if (destination.touchBlob(blob)) {
             onEnded.accept(Result.STORED);
             return;
         }
@@ -139,7 +156,7 @@ final class BlobFetcher {
             return;
         }
         if (BlobFiles.hasChecksum(blob, fetch.data)) {
-            blobs.storeBlob(
+            destination.storeBlob(
                     blob,
                     UnsafeByteOperations.unsafeWrap(fetch.data, 0, blob.getSize()),
                     () -> endFetch(fetch, Result.STORED));
@@ -150,6 +167,9 @@ final class BlobFetcher {
 
     /** Asks again for what is overdue: the same source if it has answered, and otherwise the next. */
     void tick() {
+        if (activeFetches.isEmpty()) {
+            return;
+        }
         long nowNanos = loop.nanoTime();
         timeoutNanosBySource.values().removeIf(timeoutNanos -> nowNanos - timeoutNanos > SILENCE_RETENTION);
         for (Fetch fetch : List.copyOf(activeFetches)) {
@@ -171,10 +191,6 @@ final class BlobFetcher {
         }
     }
 
-    boolean isIdle() {
-        return activeFetches.isEmpty();
-    }
-
     /** The digest spreads the blobs over their sources. */
     private List<NodeId> orderSources(BlobReference blob, List<NodeId> sources) {
         List<NodeId> ordered = new ArrayList<>(sources);
@@ -188,16 +204,22 @@ final class BlobFetcher {
         while (activeFetches.size() < MAX_ACTIVE_COUNT && !waitingFetches.isEmpty()) {
             Fetch fetch = waitingFetches.remove();
             activeFetches.add(fetch);
-            fetch.data = buffers.takeBuffer(fetch.blob.getSize());
-            fetch.missingChunks = Chunks.maskAll(fetch.blob);
-            requestChunks(fetch);
+            ByteString workerState = blobs.findWorkerState(fetch.blob);
+            if (workerState != null) {
+                destination.storeBlob(
+                        fetch.blob, workerState, () -> loop.execute(() -> endFetch(fetch, Result.STORED)));
+            } else {
+                fetch.data = buffers.takeBuffer(fetch.blob.getSize());
+                fetch.missingChunks = Chunks.maskAll(fetch.blob);
+                requestChunks(fetch);
+            }
         }
     }
 
     private void requestChunks(Fetch fetch) {
         if (fetch.sources.isEmpty() || fetch.missingChunks == 0) {
             fetch.missingChunks = 0;
-            loop.execute(() -> endFetch(fetch, blobs.touchBlob(fetch.blob) ? Result.STORED : Result.ABSENT));
+            loop.execute(() -> endFetch(fetch, destination.touchBlob(fetch.blob) ? Result.STORED : Result.ABSENT));
             return;
         }
         fetch.requestNumber = ++requestCount;

@@ -1,6 +1,7 @@
 package io.edgebid.node.blob;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
@@ -15,7 +16,7 @@ import java.util.SequencedMap;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the requested chunks in the order of their requests, at a limited rate. */
+/** Sends the requested chunks at a limited rate, in the order of their requests unless the disk is late. */
 final class BlobSender {
     /** A further request gets no reply, and so is repeated. */
     private static final int MAX_REQUEST_COUNT = 4096;
@@ -30,8 +31,12 @@ final class BlobSender {
         int chunks;
         boolean reading;
 
-        /** Set once it has been read. */
-        byte @Nullable [] data;
+        /** Set once it is in memory. */
+        @Nullable
+        ByteString data;
+
+        /** Has {@link #data}, unless that is a worker's state. */
+        byte[] buffer = new byte[0];
     }
 
     private final EventLoop loop;
@@ -53,10 +58,18 @@ final class BlobSender {
 
     void handleRequest(NodeId receiver, BlobReference blob, int chunks) {
         Key key = new Key(receiver, blob);
-        if (!blobs.touchBlob(blob)) {
+        ByteString workerState = blobs.findWorkerState(blob);
+        if (!blobs.touchBlob(blob) && workerState == null) {
             sendPresence(key, false);
+        } else if (workerState == null && blobs.isReadOverdue()) {
+            // Silence makes the receiver ask another source.
+            return;
         } else if (uploads.size() < MAX_REQUEST_COUNT || uploads.containsKey(key)) {
-            uploads.computeIfAbsent(key, _ -> new Upload()).chunks = chunks & Chunks.maskAll(blob);
+            Upload upload = uploads.computeIfAbsent(key, _ -> new Upload());
+            upload.chunks = chunks & Chunks.maskAll(blob);
+            if (upload.data == null && !upload.reading) {
+                upload.data = workerState;
+            }
             sendPresence(key, true);
             sendDueChunks();
         }
@@ -65,7 +78,7 @@ final class BlobSender {
     private void sendDueChunks() {
         long nowNanos = loop.nanoTime();
         while (!uploads.isEmpty() && bucket.getNextNanos() <= nowNanos) {
-            Map.Entry<Key, Upload> oldest = uploads.firstEntry();
+            Map.Entry<Key, Upload> oldest = findNextUpload();
             Upload upload = oldest.getValue();
             if (upload.data == null) {
                 break;
@@ -76,7 +89,7 @@ final class BlobSender {
             }
             if (upload.chunks == 0) {
                 uploads.remove(oldest.getKey());
-                buffers.releaseBuffer(upload.data);
+                buffers.releaseBuffer(upload.buffer);
             }
         }
         uploads.entrySet().stream()
@@ -91,15 +104,25 @@ final class BlobSender {
         }
     }
 
+    private Map.Entry<Key, Upload> findNextUpload() {
+        return blobs.isReadOverdue()
+                ? uploads.entrySet().stream()
+                        .filter(entry -> entry.getValue().data != null)
+                        .findFirst()
+                        .orElse(uploads.firstEntry())
+                : uploads.firstEntry();
+    }
+
     private void readBlob(Key key, Upload upload) {
-        if (upload.reading) {
+        if (upload.reading || upload.data != null) {
             return;
         }
         upload.reading = true;
         byte[] buffer = buffers.takeBuffer(key.blob().getSize());
         blobs.readBlob(key.blob(), buffer, found -> {
             if (found) {
-                upload.data = buffer;
+                upload.buffer = buffer;
+                upload.data = UnsafeByteOperations.unsafeWrap(buffer);
             } else {
                 buffers.releaseBuffer(buffer);
                 uploads.remove(key, upload);
@@ -109,12 +132,12 @@ final class BlobSender {
         });
     }
 
-    private void sendChunk(Key key, byte[] data, int index) {
+    private void sendChunk(Key key, ByteString data, int index) {
         int offset = index * Chunks.CHUNK_BYTES;
         int size = Chunks.getSize(key.blob(), index);
         bucket.recordCost((long) (size * 8_000.0 / rateMbps.getAsDouble()), loop.nanoTime());
-        BlobChunk.Builder chunk =
-                BlobChunk.newBuilder().setIndex(index).setData(ByteString.copyFrom(data, offset, size));
+        byte[] copy = data.substring(offset, offset + size).toByteArray();
+        BlobChunk.Builder chunk = BlobChunk.newBuilder().setIndex(index).setData(UnsafeByteOperations.unsafeWrap(copy));
         sender.send(
                 key.receiver(),
                 Chunks.toFrame(key.blob(), BlobTransfer.newBuilder().setChunk(chunk)));

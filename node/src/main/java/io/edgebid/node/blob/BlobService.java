@@ -20,6 +20,7 @@ import io.edgebid.node.platform.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one node's worker, its leader and other nodes. Without a blob it sends nothing and has no timer. */
@@ -58,6 +59,8 @@ public final class BlobService implements BlobStore {
     private final LocalBlobs blobs;
     private final BufferPool buffers = new BufferPool();
     private final BlobFetcher fetcher;
+    private final StateLoader loader;
+    private final List<BlobFetcher> fetchers;
     private final BlobRepairer repairer;
     private final BlobSender inSiteSender;
     private final BlobSender crossSiteSender;
@@ -70,12 +73,15 @@ public final class BlobService implements BlobStore {
         this.sender = sender;
         this.owner = owner;
         this.blobs = new LocalBlobs(loop, disk);
-        this.fetcher = new BlobFetcher(self, loop, sender, blobs, buffers);
+        this.fetcher = new BlobFetcher(self, loop, sender, blobs, buffers, blobs);
+        Supplier<List<NodeId>> voters = () -> toNodeIds(self.site(), owner.listVoters());
+        this.loader = new StateLoader(self, loop, sender, blobs, buffers, voters);
+        this.fetchers = List.of(fetcher, loader.getFetcher());
         this.repairer = new BlobRepairer(
                 loop,
                 blobs,
                 fetcher,
-                () -> toNodeIds(self.site(), owner.listVoters()),
+                voters,
                 () -> toNodeIds(self.site(), owner.listNodes(self.site())),
                 blob -> owner.sendToLeader(BlobReport.newBuilder().setLost(blob)));
         this.inSiteSender = new BlobSender(loop, sender, blobs, buffers, () -> IN_SITE_RATE_MBPS);
@@ -96,9 +102,8 @@ public final class BlobService implements BlobStore {
 
     /** Called every 100 ms or so. */
     public void tick() {
-        if (!fetcher.isIdle()) {
-            fetcher.tick();
-        }
+        fetchers.forEach(BlobFetcher::tick);
+        blobs.retainWorkerStates(owner::listWorkerBlobs);
         long nowNanos = loop.nanoTime();
         if (nowNanos - scanNanos >= SCAN_INTERVAL) {
             scanNanos = nowNanos;
@@ -116,8 +121,8 @@ public final class BlobService implements BlobStore {
             case REQUESTED_CHUNKS ->
                 (peer.site().equals(self.site()) ? inSiteSender : crossSiteSender)
                         .handleRequest(peer, blob, transfer.getRequestedChunks());
-            case PRESENT -> fetcher.handlePresence(peer, blob, transfer.getPresent());
-            case CHUNK -> fetcher.handleChunk(peer, blob, transfer.getChunk());
+            case PRESENT -> fetchers.forEach(each -> each.handlePresence(peer, blob, transfer.getPresent()));
+            case CHUNK -> fetchers.forEach(each -> each.handleChunk(peer, blob, transfer.getChunk()));
             case BODY_NOT_SET -> {}
         }
     }
@@ -138,16 +143,17 @@ public final class BlobService implements BlobStore {
 
     @Override
     public void storeState(ByteString state, ObjLongConsumer<BlobReference> onStored) {
-        blobs.createBlob(state, blob -> onStored.accept(blob, loop.nanoTime()));
+        blobs.addWorkerState(state, blob -> onStored.accept(blob, loop.nanoTime()));
     }
 
     @Override
     public void loadState(BlobReference blob, ObjLongConsumer<@Nullable ByteString> onLoaded) {
-        fetcher.fetchBlob(
-                blob,
-                toNodeIds(self.site(), owner.listVoters()),
-                onLoaded,
-                _ -> blobs.readVerifiedBlob(blob, state -> onLoaded.accept(state, loop.nanoTime())));
+        loader.loadState(blob, state -> onLoaded.accept(state, loop.nanoTime()));
+    }
+
+    @Override
+    public boolean isDiskSlow() {
+        return blobs.isWriteOverdue();
     }
 
     private void storeBlob(NodeId leader, StoreBlob store) {

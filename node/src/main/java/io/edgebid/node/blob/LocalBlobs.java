@@ -2,6 +2,7 @@ package io.edgebid.node.blob;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
@@ -16,11 +17,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blobs on this node's disk. Hashing and file operations run beside the event loop. Only the operating system caches
- * them, since a cache on the heap turns each into garbage of the old generation (journal/large-checkpoints.md).
+ * The blobs on this node's disk, and its worker's states. Hashing, reads and writes run beside the event loop, each in a
+ * queue of its own, since writes can stall. Only the operating system caches the files, since a cache on the heap turns each into garbage of the old generation (journal/large-checkpoints.md).
  */
-final class LocalBlobs {
-    /** Leaves a background thread to the log's snapshots. */
+final class LocalBlobs implements BlobFetcher.Destination {
+    /** After this, another node's copy is used. Below the time after which a fetch repeats its request. */
+    static final long READ_TIMEOUT = Timing.fromMillis(300);
+
+    /** A disk whose oldest write has waited this long is slow. */
+    private static final long WRITE_TIMEOUT = Timing.fromMillis(500);
+
     private static final int MAX_JOB_COUNT = 3;
 
     private final EventLoop loop;
@@ -31,12 +37,17 @@ final class LocalBlobs {
     /** For each blob whose file is in use, the operations that wait for it. */
     private final Map<BlobReference, Queue<Runnable>> waitingOperations = new HashMap<>();
 
-    private final Queue<Runnable> waitingJobs = new ArrayDeque<>();
-    private int jobCount;
+    private final WorkerStates workerStates = new WorkerStates();
+    private final JobQueue hashJobs;
+    private final JobQueue readJobs;
+    private final JobQueue writeJobs;
 
     LocalBlobs(EventLoop loop, Disk disk) {
         this.loop = loop;
         this.files = new BlobFiles(disk);
+        this.hashJobs = new JobQueue(loop, MAX_JOB_COUNT);
+        this.readJobs = new JobQueue(loop, MAX_JOB_COUNT);
+        this.writeJobs = new JobQueue(loop, MAX_JOB_COUNT);
     }
 
     /** Blocks. Called once, before any other method. */
@@ -52,8 +63,17 @@ final class LocalBlobs {
         return useNanosByBlob.containsKey(blob);
     }
 
+    boolean isReadOverdue() {
+        return readJobs.hasJobOlderThan(READ_TIMEOUT);
+    }
+
+    boolean isWriteOverdue() {
+        return writeJobs.hasJobOlderThan(WRITE_TIMEOUT);
+    }
+
     /** Returns whether the blob is on the disk, and if so counts that as a use. */
-    boolean touchBlob(BlobReference blob) {
+    @Override
+    public boolean touchBlob(BlobReference blob) {
         return useNanosByBlob.replace(blob, loop.nanoTime()) != null;
     }
 
@@ -65,13 +85,35 @@ final class LocalBlobs {
                 .toList();
     }
 
-    /** Names the data, and runs {@code onStored} once it is durable. */
-    void createBlob(ByteString data, Consumer<BlobReference> onStored) {
-        runJob(() -> BlobFiles.computeReference(data), blob -> storeBlob(blob, data, () -> onStored.accept(blob)));
+    /** Names a state of the worker, and runs {@code onNamed} once other nodes can fetch it, which needs no disk. */
+    void addWorkerState(ByteString data, Consumer<BlobReference> onNamed) {
+        computeReference(data, blob -> {
+            workerStates.addState(blob, data, loop.nanoTime());
+            // The file lets a replaced state leave the heap at once. A slow disk's queue would keep it there.
+            if (!isWriteOverdue()) {
+                storeBlob(blob, data, () -> {});
+            }
+            onNamed.accept(blob);
+        });
+    }
+
+    @Nullable
+    ByteString findWorkerState(BlobReference blob) {
+        return workerStates.findState(blob);
+    }
+
+    /** Frees the memory of the states that {@code workerBlobs} no longer lists. */
+    void retainWorkerStates(Supplier<List<BlobReference>> workerBlobs) {
+        workerStates.removeReplaced(workerBlobs, this::containsBlob, loop.nanoTime());
+    }
+
+    void computeReference(ByteString data, Consumer<BlobReference> onComputed) {
+        hashJobs.runJob(() -> BlobFiles.computeReference(data), onComputed);
     }
 
     /** Runs {@code onStored}, perhaps inside this call, once {@code data}, which the caller has checked, is durable. */
-    void storeBlob(BlobReference blob, ByteString data, Runnable onStored) {
+    @Override
+    public void storeBlob(BlobReference blob, ByteString data, Runnable onStored) {
         Consumer<BlobReference> finish = _ -> {
             useNanosByBlob.put(blob, loop.nanoTime());
             unlockFile(blob);
@@ -81,7 +123,7 @@ final class LocalBlobs {
             if (touchBlob(blob)) {
                 finish.accept(blob);
             } else {
-                runJob(
+                writeJobs.runJob(
                         () -> {
                             files.writeBlob(blob, data);
                             return blob;
@@ -93,21 +135,18 @@ final class LocalBlobs {
 
     /** Passes null to {@code onRead} if the blob is absent, or does not have its digest and is therefore deleted. */
     void readVerifiedBlob(BlobReference blob, Consumer<@Nullable ByteString> onRead) {
-        if (!containsBlob(blob)) {
-            loop.execute(() -> onRead.accept(null));
-            return;
-        }
         byte[] buffer = new byte[blob.getSize()];
         ByteString data = UnsafeByteOperations.unsafeWrap(buffer);
         readBlob(
                 blob,
                 buffer,
-                found -> runJob(() -> found && BlobFiles.computeReference(data).equals(blob), verified -> {
-                    if (found && !verified) {
-                        deleteIfUnusedSince(blob, loop.nanoTime() + 1);
-                    }
-                    onRead.accept(verified ? data : null);
-                }));
+                found -> hashJobs.runJob(
+                        () -> found && BlobFiles.computeReference(data).equals(blob), verified -> {
+                            if (found && !verified) {
+                                deleteIfUnusedSince(blob, loop.nanoTime() + 1);
+                            }
+                            onRead.accept(verified ? data : null);
+                        }));
     }
 
     /** Fills the start of {@code buffer}. Passes false to {@code onRead} if the blob is absent or corrupt. */
@@ -118,7 +157,7 @@ final class LocalBlobs {
                 loop.execute(() -> onRead.accept(false));
                 return;
             }
-            runJob(() -> files.readBlob(blob, buffer), found -> {
+            readJobs.runJob(() -> files.readBlob(blob, buffer), found -> {
                 if (!found) {
                     useNanosByBlob.remove(blob);
                 }
@@ -136,7 +175,7 @@ final class LocalBlobs {
                 return;
             }
             useNanosByBlob.remove(blob);
-            runJob(
+            writeJobs.runJob(
                     () -> {
                         files.deleteBlob(blob);
                         return blob;
@@ -161,22 +200,6 @@ final class LocalBlobs {
             waitingOperations.remove(blob);
         } else {
             loop.execute(waiting.remove());
-        }
-    }
-
-    private <T> void runJob(Supplier<T> work, Consumer<T> onFinished) {
-        waitingJobs.add(() -> loop.executeInBackground(work, result -> {
-            jobCount--;
-            onFinished.accept(result);
-            startJobs();
-        }));
-        startJobs();
-    }
-
-    private void startJobs() {
-        while (jobCount < MAX_JOB_COUNT && !waitingJobs.isEmpty()) {
-            jobCount++;
-            waitingJobs.remove().run();
         }
     }
 }

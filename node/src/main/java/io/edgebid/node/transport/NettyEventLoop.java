@@ -24,8 +24,8 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,18 +43,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 2;
 
-    /** A snapshot occupies one for up to seconds, and short writes must not wait behind it. */
-    private static final int BACKGROUND_THREAD_COUNT = 4;
-
     private static final int BACKGROUND_IDLE_TIMEOUT_SECONDS = 10;
 
+    /** No work waits for a thread, since a stalled disk can block any other. Each caller limits its own work. */
     private final ThreadPoolExecutor backgroundExecutor = new ThreadPoolExecutor(
-            BACKGROUND_THREAD_COUNT,
-            BACKGROUND_THREAD_COUNT,
+            0,
+            Integer.MAX_VALUE,
             BACKGROUND_IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            new SynchronousQueue<>(),
             new DefaultThreadFactory("background", /* daemon= */ true));
+
     private final ExecutorService logExecutor =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-sync", /* daemon= */ true));
     private final boolean usesEpoll = Epoll.isAvailable();
@@ -74,7 +73,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                         usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
                 .next();
         this.fatalErrorHandler = fatalErrorHandler;
-        backgroundExecutor.allowCoreThreadTimeOut(true);
     }
 
     @Override

@@ -1,0 +1,185 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.StoreBlobResult;
+import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.SimulationListener;
+import io.edgebid.lab.simulation.Transmission;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One stalled or slow disk delays no large checkpoint, not even those of its own machine's tasks. */
+class SlowDiskCheckpointTest extends AbstractCheckpointTest {
+    private static final long STALL_NANOS = Timing.fromMillis(120_000);
+
+    @BeforeEach
+    void useSmallBlobs() {
+        stateSize = 8192;
+    }
+
+    @Test
+    void resetOfAMachineWithAStalledDiskLosesAtMostTenSeconds() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 4, 1));
+        city.submitPinnedTask(ORIGIN, createTask(TASK), WORKER);
+        city.advanceMillis(6000);
+        city.getNode(ORIGIN, WORKER).stallDisk(STALL_NANOS);
+        city.advanceMillis(40_000);
+
+        awaitNextExecution(city.getNode(ORIGIN, WORKER)::cutPower, 4000);
+
+        assertAtMostTenSecondsLost(TASK);
+    }
+
+    @Test
+    void taskMovesOffAMachineWithAStalledDiskAndBack() {
+        startTaskAtOrigin();
+        city.getNode(ORIGIN, WORKER).stallDisk(STALL_NANOS);
+        city.advanceMillis(20_000);
+
+        awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 2000);
+        city.advanceMillis(1000);
+        awaitNextExecution(() -> city.recallTask(ORIGIN, TASK), 2000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void voterWithAStalledDiskBlocksNoFetch() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 16).addSite(HOST, 3, 16));
+        SimulatedNode stalled = city.getLeader(ORIGIN);
+        List<String> taskIds = submitTasks(16, stalled);
+        frozenTaskIds = taskIds.subList(0, 12);
+        city.advanceMillis(12_000);
+        stalled.stallDisk(STALL_NANOS);
+        city.advanceMillis(8000);
+
+        for (String taskId : frozenTaskIds) {
+            city.offloadTask(ORIGIN, taskId);
+            city.runUntil(() -> states.listExecutions(taskId).size() == 2, 2000);
+            assertNoStateLost(taskId);
+        }
+    }
+
+    /** An origin without requests writes nothing to its log, so its leader does not hand over. */
+    @Test
+    void idleOriginWhoseLeaderHasAStalledDiskKeepsCopyingCheckpoints() {
+        startTaskAtOrigin();
+        awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 2000);
+        city.advanceMillis(10_000);
+        city.getLeader(ORIGIN).stallDisk(STALL_NANOS);
+        city.advanceMillis(30_000);
+
+        awaitNextExecution(() -> city.listNodes(HOST).forEach(SimulatedNode::cutPower), 15_000);
+
+        assertAtMostTenSecondsLost(TASK);
+    }
+
+    @Test
+    void slowVoterDoesNotDelayTheCheckpointsOfOtherMachines() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 5, 100));
+        SimulatedNode slow = findFollower();
+        List<String> taskIds = submitTasks(240, slow);
+        delaySyncs(slow, 300);
+        city.advanceMillis(40_000);
+
+        assertRestartsWithinFourSeconds(taskIds, city.getNode(ORIGIN, 4)).forEach(this::assertAtMostTenSecondsLost);
+    }
+
+    @Test
+    void tasksRestartOnASlowVoterWithinFourSeconds() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 5, 25));
+        SimulatedNode slow = findFollower();
+        List<String> taskIds = submitTasks(100, slow);
+        delaySyncs(slow, 300);
+        city.advanceMillis(30_000);
+
+        assertThat(assertRestartsWithinFourSeconds(taskIds, city.getNode(ORIGIN, 4)))
+                .hasSize(25);
+    }
+
+    /** As a voter does whose queue of fetches is full. */
+    @Test
+    void oneVoterThatFailsEveryCopyStopsNoCheckpoint() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 4, 1));
+        SimulatedNode failing = findFollower();
+        city.interceptFrames(sent -> {
+            if (!sent.receiver().equals(failing.getId())
+                    || !sent.frame().getBlobCommand().hasStore()) {
+                return false;
+            }
+            StoreBlobResult.Builder failure = StoreBlobResult.newBuilder()
+                    .setCopyId(sent.frame().getBlobCommand().getStore().getCopyId());
+            Frame reply = Frame.newBuilder()
+                    .setBlobReport(BlobReport.newBuilder().setStoreResult(failure))
+                    .build();
+            city.getSimulation()
+                    .getEvents()
+                    .schedule(
+                            0,
+                            () -> city.getSimulation()
+                                    .getNetwork()
+                                    .deliverFrame(new Transmission(sent.receiver(), sent.sender(), reply)));
+            return true;
+        });
+        city.submitPinnedTask(ORIGIN, createTask(TASK), WORKER);
+        city.advanceMillis(30_000);
+
+        awaitNextExecution(city.getNode(ORIGIN, WORKER)::cutPower, 4000);
+
+        assertAtMostTenSecondsLost(TASK);
+    }
+
+    /** Spreads the tasks over the origin's other machines. */
+    private List<String> submitTasks(int count, SimulatedNode excluded) {
+        List<SimulatedNode> nodes = new ArrayList<>(city.listNodes(ORIGIN));
+        nodes.remove(excluded);
+        List<String> taskIds = createIds("camera", count);
+        for (int index = 0; index < count; index++) {
+            assertPlaced(
+                    city.submitPinnedTask(
+                            ORIGIN,
+                            createTask(taskIds.get(index)).setMemoryMib(1).setUplinkMbps(1),
+                            nodes.get(index % nodes.size()).getId().index()),
+                    ORIGIN);
+        }
+        city.advanceMillis(6000);
+        return taskIds;
+    }
+
+    /** Returns the ids of the tasks that ran on {@code node}. */
+    private List<String> assertRestartsWithinFourSeconds(List<String> taskIds, SimulatedNode node) {
+        List<String> lostIds = taskIds.stream()
+                .filter(id ->
+                        city.getTask(ORIGIN, id).getMachine() == node.getId().index())
+                .toList();
+        node.cutPower();
+        city.advanceMillis(4000);
+        assertThat(lostIds)
+                .isNotEmpty()
+                .allSatisfy(id -> assertThat(states.listExecutions(id)).hasSize(2));
+        return lostIds;
+    }
+
+    /** Makes each later sync of the node take {@code durationMillis}. */
+    private void delaySyncs(SimulatedNode node, double durationMillis) {
+        city.getSimulation().addListener(new SimulationListener() {
+            @Override
+            public void onDiskOperation(NodeId id, MemoryDisk.Operation operation, boolean completed) {
+                if (id.equals(node.getId()) && !completed) {
+                    node.stallDisk(Timing.fromMillis(durationMillis));
+                }
+            }
+        });
+    }
+}
