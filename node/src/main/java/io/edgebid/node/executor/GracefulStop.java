@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 /**
  * Sends each process of a task one SIGTERM, and waits for them all. The command gets it first, and a descendant once its
  * parent has exited, because a parent may forward the signal or need a helper for its checkpoint. After half of the
- * timeout, all remaining processes get it (journal/process-stop.md).
+ * timeout, all remaining processes but a pipeline's filters get it (journal/process-stop.md).
  */
 final class GracefulStop {
     private static final MethodHandle KILL = KillTimer.linkFunction("kill", JAVA_INT, JAVA_INT);
@@ -74,7 +74,7 @@ final class GracefulStop {
                     .forEach(this::terminate);
             if (!signaledAll && elapsedNanos >= timeoutNanos / 2) {
                 signaledAll = true;
-                init.descendants().forEach(this::terminate);
+                init.descendants().filter(process -> !isFilter(process)).forEach(this::terminate);
             }
             waitForEnd(Math.clamp(elapsedNanos / 10, MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
         }

@@ -55,6 +55,14 @@ class ProcessStopTest {
     }
 
     @Test
+    void pipelinePassesOnACheckpointFromTheSecondHalfOfTheTimeout() throws Exception {
+        String task = "trap 'trap \"\" TERM; sleep 3.3; echo edgebid:checkpoint final; exit' TERM;"
+                + " echo edgebid:ready; sleep 600 & wait";
+
+        assertFinalCheckpoints(Map.of("stop_timeout_ms", 6000), Map.of("pipeline", "(" + task + ") | tee /dev/null"));
+    }
+
+    @Test
     void helperLivesWhileItsParentCheckpoints() throws Exception {
         String script =
                 "sleep 600 & helper=$!; trap 'sleep 0.3; kill $helper && echo edgebid:checkpoint final; exit' TERM;"
