@@ -26,10 +26,10 @@ def exit_on_request(*_):
 
 with open("launches", "a") as file:
     print(os.environ.get("EDGEBID_DEVICES", "none"), file=file)
-if "slow-load" in sys.argv:
-    wait_for_file("load")
 if "slow-exit" in sys.argv:
     signal.signal(signal.SIGTERM, exit_on_request)
+if "slow-load" in sys.argv:
+    wait_for_file("load")
 print_report("loaded")
 
 for line in sys.stdin.buffer:

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,10 +180,8 @@ public final class CachePlanner {
     /** Lists them by value per MiB, the lowest first. */
     private List<IdleCopy> listIdleCopies(int machine, List<Reservation> tasks, CacheValues values) {
         List<IdleCopy> idle = new ArrayList<>();
-        for (ModelCopy copy : table.viewCopies(machine)) {
-            if (!isRequired(copy, tasks)) {
-                idle.add(new IdleCopy(copy, values.computeLoss(machine, copy)));
-            }
+        for (ModelCopy copy : listUnusedCopies(machine, tasks)) {
+            idle.add(new IdleCopy(copy, values.computeLoss(machine, copy)));
         }
         idle.sort(Comparator.comparingDouble(IdleCopy::getValuePerMib));
         return idle;
@@ -190,8 +190,8 @@ public final class CachePlanner {
     /** Returns the memory that further idle copies may take, which is negative if the present ones take too much. */
     private long computeSpareMib(int machine, List<Reservation> tasks) {
         long spareMib = computeLimitMib(machine);
-        for (ModelCopy copy : table.viewCopies(machine)) {
-            spareMib -= isRequired(copy, tasks) ? 0 : copy.memoryMib();
+        for (ModelCopy copy : listUnusedCopies(machine, tasks)) {
+            spareMib -= copy.memoryMib();
         }
         return spareMib;
     }
@@ -217,12 +217,15 @@ public final class CachePlanner {
         return tasks;
     }
 
-    private static boolean isRequired(ModelCopy copy, List<Reservation> tasks) {
-        for (Reservation task : tasks) {
-            if (copy.serves(task.getSpec().getModel(), task.getDeviceIdsList())) {
-                return true;
-            }
+    private List<ModelCopy> listUnusedCopies(int machine, List<Reservation> tasks) {
+        if (table.viewCopies(machine).isEmpty()) {
+            return List.of();
         }
-        return false;
+        Map<String, List<Reservation>> tasksByModel = tasks.stream()
+                .collect(Collectors.groupingBy(task -> task.getSpec().getModel()));
+        return table.viewCopies(machine).stream()
+                .filter(copy -> tasksByModel.getOrDefault(copy.model(), List.of()).stream()
+                        .noneMatch(task -> copy.servesDevices(task.getDeviceIdsList())))
+                .toList();
     }
 }

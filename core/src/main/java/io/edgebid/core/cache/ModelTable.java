@@ -65,6 +65,7 @@ public final class ModelTable {
             if (machine < machines.size()
                     && context.getSite().machines().get(machine).node() == node) {
                 replaceCopies(machines.get(machine), reported, report);
+                MissingWeights.commitWeights(context, machine, report.getModelServersList());
             }
         }
     }
@@ -150,7 +151,7 @@ public final class ModelTable {
                 ? capacity.getDeviceUsage(machine).listChoices(spec.getAcceleratorSlots(), _ -> true)
                 : List.of(List.of());
         for (List<String> deviceIds : choices.reversed()) {
-            if (viewCopies(machine).stream().noneMatch(copy -> copy.serves(spec.getModel(), deviceIds))) {
+            if (viewCopies(machine).stream().noneMatch(copy -> copy.excludes(spec.getModel(), deviceIds))) {
                 return deviceIds;
             }
         }
@@ -172,7 +173,12 @@ public final class ModelTable {
     /** Instructs the machine's worker, and assumes that it obeys until it reports again. */
     ModelCopy loadModel(int machine, ModelDemand.Model model, List<String> deviceIds, int memoryMib) {
         ModelCopy copy = new ModelCopy(
-                model.spec.getModel(), deviceIds, memoryMib, false, context.getNowNanos() + model.estimateLoadNanos());
+                model.spec.getModel(),
+                deviceIds,
+                workers.runsProcesses(machine),
+                memoryMib,
+                false,
+                context.getNowNanos() + model.estimateLoadNanos());
         machines.get(machine).copies.add(copy);
         sendInstruction(machine, copy, ModelInstruction.newBuilder().setLoad(model.spec));
         return copy;
@@ -260,7 +266,7 @@ public final class ModelTable {
         changeCount++;
         state.copies.clear();
         for (ModelStatus status : reported.getModelsList()) {
-            state.copies.add(ModelCopy.of(status, context.getNowNanos()));
+            state.copies.add(ModelCopy.of(status, report.getRunsProcesses(), context.getNowNanos()));
             ModelDemand.Model model = demand.findModel(status.getModel());
             if (model != null) {
                 model.loadNanos = status.getLoadNanos();

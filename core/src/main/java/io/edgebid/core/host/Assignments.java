@@ -36,6 +36,7 @@ record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealth
                 .setHoldId(reservation.getHoldId())
                 .setOrigin(reservation.getOrigin())
                 .setSpec(reservation.getSpec())
+                .setWeightsCommitted(true)
                 .setMachine(reservation.getMachine())
                 .setMachineSlotCount(machine.acceleratorSlots())
                 .addAllDevices(machine.describeDevices(reservation.getDeviceIdsList()))

@@ -208,14 +208,11 @@ final class ExecutionRunner {
             }
             deferredStarts.remove(executionId);
             PreparedExecution prepared = preparations.takePreparation(assignment);
-            if (prepared == null) {
-                models.makeRoom(assignment, nowNanos);
-            }
             boolean almostReady = prepared != null && prepared.isPrepared();
             long expiryNanos = leases.getExpiryNanos(siteLease);
             LongConsumer onExecutionChanged = changeNanos -> handleChange(executionId, changeNanos);
             TaskExecutor.Execution started = prepared == null
-                    ? executor.start(resolved, nowNanos, expiryNanos, onExecutionChanged)
+                    ? startUnprepared(resolved, nowNanos, expiryNanos, onExecutionChanged)
                     : prepared.start(resolved, nowNanos, expiryNanos, onExecutionChanged);
             CheckpointWriter checkpoints = new CheckpointWriter(
                     blobs, leases::areBlobsAccepted, endNanos -> handleCheckpoint(executionId, endNanos));
@@ -230,6 +227,15 @@ final class ExecutionRunner {
             }
         }
         queueStatus(execution, nowNanos);
+    }
+
+    private TaskExecutor.Execution startUnprepared(
+            Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onExecutionChanged) {
+        if (!models.mayStart(assignment)) {
+            return new RejectedExecution();
+        }
+        models.makeRoom(assignment, nowNanos);
+        return executor.start(assignment, nowNanos, expiryNanos, onExecutionChanged);
     }
 
     /** The leader repeats a start until it has run, which also repeats a load that failed. */

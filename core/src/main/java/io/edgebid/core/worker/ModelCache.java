@@ -7,7 +7,6 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.MachineModels;
 import io.edgebid.core.proto.ModelInstruction;
-import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,9 +89,28 @@ final class ModelCache {
         }
     }
 
-    /** Evicts the idle models that do not fit beside a new task. The executor waits for their memory. */
+    /**
+     * Evicts the idle models that do not fit beside a new task, and other copies of its model on its devices. The executor
+     * waits for their memory.
+     */
     void makeRoom(Assignment assignment, long nowNanos) {
+        if (assignment.getDevicesCount() > 0) {
+            ModelStore.Key key = ModelStore.Key.of(assignment);
+            listEntries(key.machine()).stream()
+                    .filter(entry -> entry.key().overlaps(key))
+                    .forEach(entry -> store.unloadModel(entry.key(), nowNanos));
+        }
         evictExcess(assignment.getMachine(), assignment, nowNanos);
+    }
+
+    /** Returns false if a leader that ignores weights, as that of release 0.3.0 does, has admitted too much. */
+    boolean mayStart(Assignment newTask) {
+        int machine = newTask.getMachine();
+        if (newTask.getWeightsCommitted() || !isOwnMachine(machine)) {
+            return true;
+        }
+        MachineMemory memory = new MachineMemory(executor, listTasks(machine, newTask), List.of());
+        return memory.getWeightsMib() == 0 || memory.getUsedMib() <= getMemoryMib(machine);
     }
 
     /** Called once a task has ended, since its model may have been the one that could not be evicted. */
@@ -137,28 +155,22 @@ final class ModelCache {
         if (entries.isEmpty()) {
             return;
         }
-        List<Assignment> tasks = new ArrayList<>(tasksByMachine.apply(machine));
-        long spareMib = 0;
-        if (newTask != null) {
-            tasks.add(newTask);
-            if (entries.stream().noneMatch(entry -> isUsedBy(entry, newTask))) {
-                spareMib -= findWeightsMib(newTask.getSpec().getModel());
-            }
-        }
-        spareMib += computeSpareMib(machine, tasks, entries);
+        MachineMemory memory = new MachineMemory(executor, listTasks(machine, newTask), entries);
+        long spareMib = getMemoryMib(machine) - memory.getUsedMib();
         if (spareMib >= 0 && entries.size() <= Models.MAX_CACHED_COUNT) {
             return;
         }
         // The leader's choice was lost or out of date. Small models are the quickest to load again.
-        Predicate<ModelStore.Entry> isRequired = entry -> newTask != null && isUsedBy(entry, newTask);
+        List<ModelStore.Key> requiredKeys = newTask == null ? List.of() : memory.listServingKeys(newTask);
+        Predicate<ModelStore.Entry> isRequired = entry -> requiredKeys.contains(entry.key());
         List<ModelStore.Entry> idle = entries.stream()
-                .filter(entry -> entry.userCount() == 0 && (!isRequired.test(entry) || isOversized(entry, tasks)))
+                .filter(entry -> entry.userCount() == 0 && (!isRequired.test(entry) || memory.isOversized(entry)))
                 .sorted(Comparator.comparing(isRequired::test).thenComparingInt(ModelStore.Entry::memoryMib))
                 .toList();
         for (int index = 0;
                 index < idle.size() && (spareMib < 0 || idle.size() - index > Models.MAX_CACHED_COUNT);
                 index++) {
-            spareMib += computeOwnMib(idle.get(index), tasks);
+            spareMib += memory.computeOwnMib(idle.get(index));
             store.unloadModel(idle.get(index).key(), nowNanos);
             urgent = true;
         }
@@ -173,10 +185,9 @@ final class ModelCache {
                 MachineModels.newBuilder().setMachine(machine).setRevision(revisionsByMachine.getOrDefault(machine, 0));
         for (ModelStore.Entry entry : listEntries(machine)) {
             if (described.getModelsCount() < Models.MAX_TRACKED_COUNT) {
-                String device = entry.key().device();
                 described.addModels(ModelStatus.newBuilder()
                         .setModel(entry.key().model())
-                        .addAllDeviceIds(device.isEmpty() ? List.of() : List.of(device.split(",")))
+                        .addAllDeviceIds(entry.key().listDeviceIds())
                         .setMemoryMib(entry.memoryMib())
                         .setLoadNanos(loadNanosByKey.getOrDefault(entry.key(), 0L))
                         .setRemainingNanos(
@@ -205,44 +216,28 @@ final class ModelCache {
         if (store.listEntries().stream()
                 .anyMatch(entry -> entry.key().machine() == machine && entry.state() == ModelStore.State.UNLOADING)) {
             waitingLoadsByMachine.put(machine, instruction);
-        } else if (cost != null
-                && cost.memoryMib() <= computeSpareMib(machine, tasksByMachine.apply(machine), listEntries(machine))) {
-            store.loadModel(toKey(instruction, instruction.getLoad().getModel()), instruction.getLoad(), nowNanos);
+            return;
+        }
+        ModelStore.Key key = toKey(instruction, instruction.getLoad().getModel());
+        List<ModelStore.Entry> entries = listEntries(machine);
+        long usedMib = new MachineMemory(executor, tasksByMachine.apply(machine), entries).getUsedMib();
+        if (cost != null
+                && usedMib + cost.memoryMib() <= getMemoryMib(machine)
+                && entries.stream().noneMatch(entry -> entry.key().overlaps(key))) {
+            store.loadModel(key, instruction.getLoad(), nowNanos);
         }
     }
 
-    private long computeSpareMib(int machine, List<Assignment> tasks, List<ModelStore.Entry> entries) {
-        long spareMib = machine < machines.size() ? machines.get(machine).memoryMib() : 0;
-        for (Assignment task : tasks) {
-            spareMib -= task.getSpec().getMemoryMib();
+    private List<Assignment> listTasks(int machine, @Nullable Assignment newTask) {
+        List<Assignment> tasks = new ArrayList<>(tasksByMachine.apply(machine));
+        if (newTask != null) {
+            tasks.add(newTask);
         }
-        for (ModelStore.Entry entry : entries) {
-            spareMib -= computeOwnMib(entry, tasks);
-        }
-        return spareMib;
+        return tasks;
     }
 
-    /** Returns the memory that a model takes beside that of its tasks, which includes all but shared weights. */
-    private long computeOwnMib(ModelStore.Entry entry, List<Assignment> tasks) {
-        long ownMib = entry.memoryMib();
-        for (Assignment task : tasks) {
-            ownMib -= isUsedBy(entry, task) ? task.getSpec().getMemoryMib() : 0;
-        }
-        return Math.max(ownMib, findWeightsMib(entry.key().model()));
-    }
-
-    /** Returns whether it was loaded for a larger task than those that use it now. */
-    private boolean isOversized(ModelStore.Entry entry, List<Assignment> tasks) {
-        return computeOwnMib(entry, tasks) > findWeightsMib(entry.key().model());
-    }
-
-    private int findWeightsMib(String model) {
-        for (ModelServerLimits server : executor.listModelServers()) {
-            if (server.getModel().equals(model)) {
-                return server.getWeightsMib();
-            }
-        }
-        return 0;
+    private long getMemoryMib(int machine) {
+        return machine < machines.size() ? machines.get(machine).memoryMib() : 0;
     }
 
     /** Leaves out the models that are unloading. */
@@ -258,11 +253,6 @@ final class ModelCache {
 
     private boolean isOwnMachine(int machine) {
         return machine < machines.size() && machines.get(machine).node() == node;
-    }
-
-    private static boolean isUsedBy(ModelStore.Entry entry, Assignment task) {
-        return entry.key().model().equals(task.getSpec().getModel())
-                && (entry.key().device().isEmpty() || entry.key().equals(ModelStore.Key.of(task)));
     }
 
     private static ModelStore.Key toKey(ModelInstruction instruction, String model) {

@@ -3,6 +3,7 @@ package io.edgebid.core.worker;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.proto.ModelSpec;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,18 @@ public interface ModelStore {
                     task.getMachine(),
                     task.getDevicesList().stream().map(DeviceSlots::getId).collect(Collectors.joining(",")),
                     task.getSpec().getModel());
+        }
+
+        public List<String> listDeviceIds() {
+            return device.isEmpty() ? List.of() : List.of(device.split(",", -1));
+        }
+
+        /** Returns whether {@code other} is another copy of this model on one of these devices. */
+        boolean overlaps(Key other) {
+            return machine == other.machine
+                    && !device.equals(other.device)
+                    && model.equals(other.model)
+                    && !Collections.disjoint(listDeviceIds(), other.listDeviceIds());
         }
     }
 

@@ -8,6 +8,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.MachineModels;
 import io.edgebid.core.proto.ModelInstruction;
+import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
@@ -79,6 +80,47 @@ class ModelCacheTest {
     }
 
     @Test
+    void idleServerWithoutADeviceIsEvictedForATaskOnADevice() {
+        declareServer("detector", 60);
+        loadModel("detector", 60);
+
+        cache.makeRoom(createTask("detector", 10, "0"), 0);
+
+        assertThat(listResidentModels()).isEmpty();
+    }
+
+    @Test
+    void modelHasAtMostOneServerOnEachDevice() {
+        declareServer("detector", 10);
+        for (List<String> deviceIds : List.of(List.of("0"), List.of("2"), List.of("0", "1"))) {
+            cache.applyInstruction(
+                    ModelInstruction.newBuilder()
+                            .addAllDeviceIds(deviceIds)
+                            .setLoad(ModelSpec.newBuilder().setModel("detector"))
+                            .build(),
+                    0);
+        }
+        assertThat(store.entries.keySet()).map(ModelStore.Key::device).containsExactly("0", "2");
+
+        cache.makeRoom(createTask("detector", 10, "0", "1"), 0);
+
+        assertThat(store.entries.values())
+                .map(ModelStore.Entry::state)
+                .containsExactly(ModelStore.State.UNLOADING, ModelStore.State.LOADED);
+    }
+
+    @Test
+    void countsTheWeightsOfATaskThatStillWaitsForItsServer() {
+        declareServer("waiting", 50);
+        loadModel("idle", 40);
+        tasks.add(createTask("waiting", 5));
+
+        startTask("next", 20);
+
+        assertThat(listResidentModels()).containsExactly("next");
+    }
+
+    @Test
     void loweredMemoryEvictsIdleModels() {
         loadModel("cached", 80);
 
@@ -119,12 +161,24 @@ class ModelCacheTest {
     }
 
     private void startTask(String model, int memoryMib) {
-        Assignment assignment = Assignment.newBuilder()
-                .setSpec(TaskSpec.newBuilder().setModel(model).setMemoryMib(memoryMib))
-                .build();
+        Assignment assignment = createTask(model, memoryMib);
         cache.makeRoom(assignment, 0);
         tasks.add(assignment);
         store.loadModel(new ModelStore.Key(0, "", model), Models.toModelSpec(assignment.getSpec()), 0);
+    }
+
+    private void declareServer(String model, int weightsMib) {
+        store.servers.add(ModelServerLimits.newBuilder()
+                .setModel(model)
+                .setWeightsMib(weightsMib)
+                .build());
+    }
+
+    private static Assignment createTask(String model, int memoryMib, String... deviceIds) {
+        Assignment.Builder task = Assignment.newBuilder()
+                .setSpec(TaskSpec.newBuilder().setModel(model).setMemoryMib(memoryMib));
+        List.of(deviceIds).forEach(id -> task.addDevicesBuilder().setId(id));
+        return task.build();
     }
 
     private List<String> listResidentModels() {
@@ -137,6 +191,17 @@ class ModelCacheTest {
     /** Loads at once, and never finishes an unload. */
     private final class ManualStore implements ModelStore, TaskExecutor {
         final Map<Key, Entry> entries = new LinkedHashMap<>();
+        final List<ModelServerLimits> servers = new ArrayList<>();
+
+        @Override
+        public List<ModelServerLimits> listModelServers() {
+            return servers;
+        }
+
+        @Override
+        public boolean runsProcesses() {
+            return !servers.isEmpty();
+        }
 
         @Override
         public Execution start(Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {

@@ -83,6 +83,10 @@ final class ModelServers implements ModelStore {
         var _ = CompletableFuture.anyOf(task.getCancellation(), task.getEnd()).thenRun(() -> {
             resources.release(launch.allocation());
             userCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+            Instance instance = instances.get(key);
+            if (instance != null && instance.server.isStopping()) {
+                handleStopping(instance);
+            }
         });
         var _ = releases.whenFree(key.machine()).thenRun(() -> attachTask(task, key, spec));
         return task;
@@ -166,9 +170,8 @@ final class ModelServers implements ModelStore {
         Model model = requireNonNull(modelsByName.apply(key.model()));
         Server limits = requireNonNull(model.server());
         int port = resources.allocateServerPort();
-        List<String> devices =
-                key.device().isEmpty() ? List.of() : List.of(key.device().split(",", -1));
-        Placeholders values = new Placeholders(context.host().getListenAddress(), port, List.of(), devices, 0);
+        Placeholders values =
+                new Placeholders(context.host().getListenAddress(), port, List.of(), key.listDeviceIds(), 0);
         long nowNanos = context.loop().nanoTime();
         Instance instance = new Instance(
                 key,

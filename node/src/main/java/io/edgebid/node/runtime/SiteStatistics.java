@@ -14,6 +14,7 @@ import io.edgebid.core.proto.TaskRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a leader measures in its committed ledger for the metrics.
@@ -35,18 +36,18 @@ public record SiteStatistics(
     /** Sums each machine's rows again, so that an error in the totals that admission uses would be visible. */
     static SiteStatistics measureLedger(SiteView view, List<Machine> machines, Ledger ledger, long nowNanos) {
         ReservationTable reservations = ledger.getReservations();
-        Map<Integer, Resources> heldByMachine = reservations.listHolds().stream()
-                .collect(Collectors.toMap(
-                        Reservation::getMachine, hold -> Resources.of(hold.getSpec()), Resources::plus));
+        Map<Integer, List<Reservation>> holdsByMachine =
+                reservations.listHolds().stream().collect(Collectors.groupingBy(Reservation::getMachine));
 
         double maxSlotRatio = 0;
         double maxMemoryRatio = 0;
         for (int index = 0; index < machines.size(); index++) {
-            Resources reserved = reservations.listHostedOnMachine(index).stream()
-                    .filter(row -> row.getState() != ReservationState.RESERVATION_STATE_COMPLETED
-                            && row.getState() != ReservationState.RESERVATION_STATE_RETURNED)
-                    .map(row -> Resources.of(row.getSpec()))
-                    .reduce(heldByMachine.getOrDefault(index, Resources.ZERO), Resources::plus);
+            Resources reserved = sumRows(Stream.concat(
+                            holdsByMachine.getOrDefault(index, List.of()).stream(),
+                            reservations.listHostedOnMachine(index).stream()
+                                    .filter(row -> row.getState() != ReservationState.RESERVATION_STATE_COMPLETED
+                                            && row.getState() != ReservationState.RESERVATION_STATE_RETURNED))
+                    .toList());
             Machine machine = machines.get(index);
             maxSlotRatio =
                     Math.max(maxSlotRatio, computeRatio(reserved.acceleratorSlots(), machine.acceleratorSlots()));
@@ -69,6 +70,21 @@ public record SiteStatistics(
                 reservations.getHoldCount(),
                 measureOldestHoldAge(reservations, nowNanos),
                 ledger.getChangeCount());
+    }
+
+    /** Counts the weights of each model server once. */
+    private static Resources sumRows(List<Reservation> rows) {
+        record Server(String model, List<String> deviceIds, int weightsMib) {}
+
+        long weightsMib = rows.stream()
+                .filter(Reservation::hasWeightsMib)
+                .map(row -> new Server(row.getSpec().getModel(), row.getDeviceIdsList(), row.getWeightsMib()))
+                .distinct()
+                .mapToLong(Server::weightsMib)
+                .sum();
+        return rows.stream()
+                .map(row -> Resources.of(row.getSpec()))
+                .reduce(new Resources(0, weightsMib, 0), Resources::plus);
     }
 
     private static double measureOldestHoldAge(ReservationTable reservations, long nowNanos) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A worker whose model {@code served} is scripted_server.py, and whose model {@code single} is a one-task command. */
+/** A worker whose model {@code served} is scripted_server.py, and whose other models are one-task commands. */
 @EnabledOnOs(OS.LINUX)
 abstract class ModelServerFixture {
     static final String MODEL = "served";
@@ -66,7 +66,9 @@ abstract class ModelServerFixture {
                         .toList());
         Map<String, ?> single =
                 Map.of("command", ProcessWorker.createShellCommand("touch launched; echo edgebid:ready; sleep 600"));
-        config.put("models", Map.of(MODEL, model, "single", single));
+        Map<String, ?> other =
+                Map.of("command", ProcessWorker.createShellCommand("sleep 1; echo edgebid:ready; sleep 600"));
+        config.put("models", Map.of(MODEL, model, "single", single, "other", other));
         worker = new ProcessWorker(directory, config);
     }
 

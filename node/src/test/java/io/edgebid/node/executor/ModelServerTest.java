@@ -178,6 +178,24 @@ class ModelServerTest extends ModelServerFixture {
     }
 
     @Test
+    void startsNothingOnItsMachineUntilAFailedServerThatLostItsLastTaskHasExited() throws Exception {
+        model.put("startup_timeout_s", 2);
+        startWorker("slow-exit", "slow-load");
+        ProcessWorker.Task served = startTask("");
+        waitForState(UNLOADING);
+        served.stop();
+        served.waitUntilEnded();
+
+        ProcessWorker.Task single = worker.startTask("single");
+        worker.startTask(ProcessWorker.createAssignment("other", "", 3_600_000).setMachine(1))
+                .waitUntilReady();
+        assertThat(getFile("launched")).doesNotExist();
+
+        Files.createFile(getFile("exit"));
+        single.waitUntilReady();
+    }
+
+    @Test
     void startWaitsForTheSlotOfACancelledPreparation() throws Exception {
         model.put("server", Map.of("max_tasks", 1, "weights_mib", 0));
         startWorker();
@@ -208,7 +226,8 @@ class ModelServerTest extends ModelServerFixture {
         worker.addModels(config);
         worker.startTask("added").waitUntilReady();
 
-        assertThat(worker.waitForReport(_ -> true).getModelsList()).containsExactlyInAnyOrder(MODEL, "single", "added");
+        assertThat(worker.waitForReport(_ -> true).getModelsList())
+                .containsExactlyInAnyOrder(MODEL, "single", "other", "added");
         assertThat(task.listStatuses().getLast().getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
         assertThat(listOperations()).containsExactly("start", "start");
     }

@@ -33,6 +33,17 @@ class SiteStatisticsTest {
     }
 
     @Test
+    void countsTheWeightsOfEachServerOnce() {
+        for (int id = 1; id <= 3; id++) {
+            LedgerRecord.Builder record = createRecord(id, ReservationState.RESERVATION_STATE_CONFIRMED).toBuilder();
+            record.getPutReservationBuilder().setWeightsMib(60).getSpecBuilder().setModel(id < 3 ? "shared" : "other");
+            ledger.apply(record.build(), 0);
+        }
+
+        assertThat(measureLedger(0).maxMemoryRatio()).isEqualTo(1.5);
+    }
+
+    @Test
     void reportsTheAgeOfTheOldestHold() {
         assertThat(measureLedger(500).oldestHoldAgeSeconds()).isZero();
 
