@@ -3,10 +3,12 @@
 import json
 import os
 import signal
+import socket
 import sys
 import time
 
 tasks = {}
+listeners = {}
 
 
 def print_report(*words):
@@ -37,6 +39,8 @@ for line in sys.stdin.buffer:
         file.write(line)
     instruction = json.loads(line)
     op, id = instruction["op"], instruction["id"]
+    if instruction.get("parameters") == "close-others":
+        listeners.clear()
     if "parameters" in instruction:
         tasks[id] = instruction
     behavior = tasks[id]["parameters"].split(" ")[0]
@@ -50,6 +54,8 @@ for line in sys.stdin.buffer:
     elif op == "start":
         if behavior == "crash":
             sys.exit("cannot serve " + " or ".join(task["parameters"] for task in tasks.values()))
+        if behavior == "listen":
+            listeners[id] = socket.create_server(("", instruction["port"]))
         if behavior == "fail":
             print_report("failed", id, "cannot open", instruction["parameters"])
         elif behavior == "garbage":

@@ -32,6 +32,9 @@ final class CommandProcess {
     private final ProcessHealth health;
     private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
     private final CompletableFuture<Boolean> killRequest = new CompletableFuture<>();
+    /** Completes with true when the sandbox may run the command, or with false if a kill came first. */
+    private final CompletableFuture<Boolean> launchDecision = new CompletableFuture<>();
+
     private volatile boolean stopTimedOut;
 
     /** No method is called on the event loop. */
@@ -60,7 +63,10 @@ final class CommandProcess {
     /** {@code onEnded} gets the cause on the event loop, once the process and its descendants are gone. */
     void start(Listener listener, Consumer<String> onEnded) {
         startThread(() -> {
+            // Its port is checked during a slow stop too.
+            context.monitor().addPort(health.getPortHealth());
             String cause = runUntilEnd(listener);
+            context.monitor().removePort(health.getPortHealth());
             output.logEnd(cause);
             context.executeUnlessClosed(() -> onEnded.accept(cause));
         });
@@ -89,7 +95,13 @@ final class CommandProcess {
 
     void kill() {
         killRequest.complete(true);
+        launchDecision.complete(false);
         stop();
+    }
+
+    /** Returns whether a kill came so early that the command will never run. */
+    boolean isLaunchCancelled() {
+        return !launchDecision.getNow(true);
     }
 
     private String runUntilEnd(Listener listener) {
@@ -109,8 +121,10 @@ final class CommandProcess {
     private int runCommand(Listener listener) throws IOException, InterruptedException {
         listener.beforeStart();
         long creatorPid = context.watchdog().armTimer();
+        if (isLaunchCancelled()) {
+            throw new IOException("it was killed before its launch");
+        }
         Process wrapper = startProcess(creatorPid);
-        Thread writer = startThread(() -> writeInput(wrapper, listener, creatorPid));
         Thread errorReader = startThread(() -> output.readLines(wrapper.getErrorStream(), null));
         Thread reportReader = startThread(() -> output.readLines(wrapper.getInputStream(), report -> {
             health.recordReport();
@@ -125,12 +139,20 @@ final class CommandProcess {
         }
         if (init.isPresent()) {
             CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
-            monitorCommand(exit, init.get());
+            health.setInit(init.get());
+            // Only from here on can this thread kill the command at once.
+            Thread writer =
+                    launchDecision.complete(true) ? startThread(() -> writeInput(wrapper, listener, creatorPid)) : null;
+            if (writer != null) {
+                monitorCommand(exit);
+            }
             listener.onStopping();
             stopCommand(exit, List.of(wrapper.toHandle(), parent.orElseThrow(), init.get()), listener);
+            if (writer != null) {
+                writer.interrupt();
+            }
         }
         listener.onKilled();
-        writer.interrupt();
         reportReader.join();
         errorReader.join();
         return wrapper.waitFor();
@@ -148,8 +170,7 @@ final class CommandProcess {
     }
 
     /** Returns once the command has exited or must stop. */
-    private void monitorCommand(CompletableFuture<ProcessHandle> exit, ProcessHandle init) {
-        health.setInit(init);
+    private void monitorCommand(CompletableFuture<ProcessHandle> exit) {
         health.recordEvent(Readiness.START);
         context.monitor().addProcess(health);
         Probe probe = model.probe();
@@ -183,6 +204,7 @@ final class CommandProcess {
 
     private static void writeInput(Process wrapper, Listener listener, long creatorPid) {
         try (OutputStream input = wrapper.getOutputStream()) {
+            Namespaces.releaseCommand(input);
             listener.writeInput(input, creatorPid);
         } catch (IOException | InterruptedException _) {
             // The command has ended, or closed its input.

@@ -17,6 +17,7 @@ final class HealthMonitor implements AutoCloseable {
     private static final long CHECK_INTERVAL = Timing.fromMillis(1000);
 
     private final Set<ProcessHealth> processes = ConcurrentHashMap.newKeySet();
+    private final Set<PortHealth> ports = ConcurrentHashMap.newKeySet();
     private final OomKills oomKills = new OomKills(Path.of("/proc/vmstat"));
     private volatile boolean closed;
 
@@ -42,6 +43,14 @@ final class HealthMonitor implements AutoCloseable {
         processes.remove(health);
     }
 
+    void addPort(PortHealth port) {
+        ports.add(port);
+    }
+
+    void removePort(PortHealth port) {
+        ports.remove(port);
+    }
+
     String describeExit(int status) {
         return oomKills.describeExit(status, System.nanoTime());
     }
@@ -54,8 +63,8 @@ final class HealthMonitor implements AutoCloseable {
     /** Returns the listening ports. */
     private BitSet checkProcesses() {
         oomKills.update(System.nanoTime());
-        List<ProcessHealth> checked = List.copyOf(processes);
-        checked.forEach(ProcessHealth::checkProcesses);
+        processes.forEach(ProcessHealth::checkProcesses);
+        List<PortHealth> checked = List.copyOf(ports);
         BitSet listening = TcpPorts.readListening();
         BitSet connected = checked.stream().anyMatch(health -> health.hasStoppedListening(listening))
                 ? TcpPorts.readConnected()

@@ -1,5 +1,7 @@
 package io.edgebid.node.executor;
 
+import java.util.OptionalInt;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -49,8 +51,11 @@ final class ModelServers implements ModelStore {
         final CompletableFuture<Boolean> end = new CompletableFuture<>();
         State state = State.LOADING;
         long loadedNanos;
+        /** Empty once a task has taken it, which waits for {@link #end}. */
+        OptionalInt port;
 
-        Instance(Key key, int maxTasks, Cost cost, ModelServer server, long startNanos) {
+        Instance(Key key, int maxTasks, Cost cost, ModelServer server, int port, long startNanos) {
+            this.port = OptionalInt.of(port);
             this.key = key;
             this.maxTasks = maxTasks;
             this.memoryMib = cost.memoryMib();
@@ -90,6 +95,23 @@ final class ModelServers implements ModelStore {
         });
         var _ = releases.whenFree(key.machine()).thenRun(() -> attachTask(task, key, spec));
         return task;
+    }
+
+    /** Counts those that have tasks, started or not. */
+    int countBusyServers() {
+        return userCounts.size();
+    }
+
+    /** Stops an idle server, if there is one, and returns its port for a task of {@code key}. */
+    OptionalInt takeIdlePort(Key key) {
+        Instance evicted = evictIdleServer(key);
+        if (evicted == null) {
+            return OptionalInt.empty();
+        }
+        releases.addRelease(key.machine(), evicted.end);
+        OptionalInt port = evicted.port;
+        evicted.port = OptionalInt.empty();
+        return port;
     }
 
     /** Without {@code weights_mib}, the weights are part of each task's memory, so an idle server counts as one task. */
@@ -155,6 +177,11 @@ final class ModelServers implements ModelStore {
             var _ = instance.end.thenRun(() -> attachTask(task, key, spec));
             return;
         }
+        Instance evicted = instance == null && !resources.hasFreePort() ? evictIdleServer(key) : null;
+        if (evicted != null) {
+            var _ = evicted.end.thenRun(() -> attachTask(task, key, spec));
+            return;
+        }
         try {
             instance = instance != null ? instance : startServer(key, spec);
             if (instance.server.getTaskCount() >= instance.maxTasks) {
@@ -164,6 +191,21 @@ final class ModelServers implements ModelStore {
         } catch (StartException e) {
             task.fail(e.toExecution().getFailure());
         }
+    }
+
+    /** Prefers one that is stopping anyway, and then the one that is quickest to load again. */
+    private @Nullable Instance evictIdleServer(Key keptKey) {
+        Instance idle = instances.values().stream()
+                .filter(instance -> instance.port.isPresent()
+                        && !instance.key.equals(keptKey)
+                        && !userCounts.containsKey(instance.key))
+                .min(Comparator.comparing((Instance instance) -> !instance.server.isStopping())
+                        .thenComparingInt(instance -> instance.memoryMib))
+                .orElse(null);
+        if (idle != null) {
+            unloadModel(idle.key, context.loop().nanoTime());
+        }
+        return idle;
     }
 
     private Instance startServer(Key key, ModelSpec spec) throws StartException {
@@ -178,10 +220,11 @@ final class ModelServers implements ModelStore {
                 limits.maxTasks(),
                 requireNonNull(estimateCost(spec)),
                 new ModelServer(context, key, model, values),
+                port,
                 nowNanos);
         instances.put(key, instance);
         instance.server.start(() -> handleLoaded(instance), () -> handleStopping(instance), failed -> {
-            resources.releaseServerPort(port);
+            instance.port.ifPresent(resources::releaseServerPort);
             handleEnd(instance, failed);
         });
         setState(instance, State.LOADING);

@@ -1,5 +1,6 @@
 package io.edgebid.node.executor;
 
+import java.io.OutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,7 @@ final class Namespaces {
     /**
      * Returns a builder that runs {@code command} in a sandbox, inside the namespace that the process {@code creatorPid}
      * created. The command has its own session, so that a signal to its process group does not reach its wrappers.
+     * It waits for {@link #releaseCommand}.
      */
     static ProcessBuilder createTaskBuilder(
             long creatorPid, List<String> mountOptions, List<String> command, Map<String, String> environment)
@@ -56,7 +58,7 @@ final class Namespaces {
         String sharePipes = separate ? findProgram("chmod") + " a+rw /dev/stdin /dev/stdout /dev/stderr; " : "";
         // As the first process, the command would ignore unhandled signals, and its descendants would live until it had
         // released its memory and devices. The OOM killer picks it before any process that has no adjustment.
-        String initScript = "(echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
+        String initScript = "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
         ProcessBuilder builder = createDetachedBuilder(joinWords(
                 List.of(findProgram("nsenter")),
                 separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),
@@ -70,6 +72,12 @@ final class Namespaces {
                 command));
         builder.environment().putAll(aliases);
         return builder;
+    }
+
+    /** Lets the sandbox whose standard input is {@code input} run its command. */
+    static void releaseCommand(OutputStream input) throws IOException {
+        input.write('\n');
+        input.flush();
     }
 
     /** Returns a builder for a process that gets neither the node's environment nor the signals from its terminal. */

@@ -1,5 +1,6 @@
 package io.edgebid.node.executor;
 
+import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,11 @@ final class PendingReleases {
     private final Set<Release> releases = new HashSet<>();
 
     private record Release(int machine, CompletableFuture<?> end) {}
+
+    /** Returns how long a task waits. A server may use its whole stop timeout, and the kernel then frees its memory. */
+    static long computeTimeoutMs(ProcessContext context, Model model) {
+        return context.stopTimeoutMs() + Math.round(model.getStartupTimeoutS() * 1000);
+    }
 
     /** {@code end} completes on the event loop. */
     void addRelease(int machine, CompletableFuture<?> end) {

@@ -162,7 +162,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     @Override
     public int getMaxExecutionCount() {
-        int count = resources.getMaxProcessCount();
+        int count = resources.getMaxProcessCount(servers.countBusyServers());
         return count == 0 ? -1 : count;
     }
 
@@ -186,6 +186,11 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     private void checkSandbox() throws IOException, InterruptedException {
         Process process = fileSystem.startProcess(watchdog.armTimer(), List.of("/bin/sh", "-c", ":"), Map.of());
+        try {
+            Namespaces.releaseCommand(process.getOutputStream());
+        } catch (IOException _) {
+            // The sandbox has exited, and its errors say why.
+        }
         String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.waitFor() != 0) {
             throw new IOException(errors.strip());
@@ -213,7 +218,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         return new TaskLaunch(
                 assignment,
                 model,
-                resources.allocate(assignment),
+                resources.allocate(assignment, () -> servers.takeIdlePort(ModelStore.Key.of(assignment))),
                 context.host().getListenAddress());
     }
 }

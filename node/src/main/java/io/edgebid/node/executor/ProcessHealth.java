@@ -1,8 +1,8 @@
 package io.edgebid.node.executor;
 
+import static java.util.Objects.requireNonNull;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
-import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -14,26 +14,24 @@ final class ProcessHealth {
     private static final int MAX_BLOCKED_S = 10;
 
     private final Model model;
-    private final int port;
+    private final PortHealth port;
     private final ActiveClock clock;
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     private volatile @Nullable ProcessHandle init;
     private volatile long reportNanos;
-    private volatile boolean hasListened;
+    private volatile long launchNanos;
     private volatile boolean blocked;
     private volatile String stopReason = "";
-    private volatile String portReason = "";
     private volatile String probeReason = "";
     private volatile String loadingReason;
 
     private StoppedProcesses stopped = StoppedProcesses.NONE;
     private long stoppedSinceNanos;
-    private long closedSinceNanos = Long.MAX_VALUE;
 
     ProcessHealth(Model model, int port, ActiveClock clock) {
         this.model = model;
-        this.port = port;
+        this.port = new PortHealth(port);
         this.clock = clock;
         this.loadingReason = "if it never prints edgebid:%s, set readiness to start"
                 .formatted(model.server() == null ? "ready" : "loaded");
@@ -41,14 +39,25 @@ final class ProcessHealth {
 
     /** {@code init} is the first process of the task's PID namespace. */
     void setInit(ProcessHandle init) {
+        launchNanos = clock.readNanos();
         this.init = init;
+    }
+
+    /** Called only once the command has been launched. */
+    ProcessHandle getInit() {
+        return requireNonNull(init);
+    }
+
+    PortHealth getPortHealth() {
+        return port;
     }
 
     /** Makes the process ready if its model accepts {@code event} for that. */
     void recordEvent(Readiness event) {
         if (!hasBeenReady() && model.isReadyOn(event)) {
+            port.startChecking(getInit());
             // It may close its port before the next check.
-            detectListener();
+            port.detectListener();
             recordReport();
             readiness.complete(true);
         }
@@ -85,7 +94,7 @@ final class ProcessHealth {
 
     /** Returns why a process that has been ready no longer is, or an empty text. */
     String getNotReadyReason() {
-        return Stream.of(failure.getNow(""), stopReason, portReason, probeReason)
+        return Stream.of(failure.getNow(""), stopReason, port.getNotReadyReason(), probeReason)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElse("");
@@ -95,35 +104,13 @@ final class ProcessHealth {
         long nowNanos = clock.readNanos();
         checkStopped(init == null ? StoppedProcesses.NONE : StoppedProcesses.read(init), nowNanos);
         double timeoutS = model.getStartupTimeoutS();
-        if (!hasBeenReady() && hasPassed(timeoutS, nowNanos)) {
+        if (!hasBeenReady() && hasPassed(timeoutS, nowNanos - launchNanos)) {
             failure.complete("the process was not ready within startup_timeout_s, " + timeoutS + ": " + loadingReason);
         } else if (hasBeenReady()
                 && model.server() == null
                 && hasPassed(model.heartbeatTimeoutS(), nowNanos - reportNanos)) {
             // In a model server, each task has its own heartbeat.
             failure.complete("the process reported nothing within heartbeat_timeout_s, " + model.heartbeatTimeoutS());
-        }
-    }
-
-    boolean hasStoppedListening(BitSet listeningPorts) {
-        return hasListened && !listeningPorts.get(port);
-    }
-
-    /** A server for one stream may stop listening once it has its connection, and one that still reports works without its port. */
-    void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
-        if (hasBeenReady() && listeningPorts.get(port)) {
-            detectListener();
-        }
-        boolean closed = hasStoppedListening(listeningPorts) && !connectedPorts.get(port);
-        // One reading can miss a socket while the table changes.
-        boolean confirmed = closed && closedSinceNanos != Long.MAX_VALUE;
-        portReason = confirmed && reportNanos < closedSinceNanos ? "the process closed port " + port : "";
-        closedSinceNanos = closed ? Math.min(closedSinceNanos, clock.readNanos()) : Long.MAX_VALUE;
-    }
-
-    private void detectListener() {
-        if (!hasListened && init != null && TcpPorts.isListening(init, port)) {
-            hasListened = true;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.edgebid.node.executor;
 
+import java.util.OptionalInt;
+import java.util.function.Supplier;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
@@ -33,8 +35,9 @@ final class ProcessResources {
         this.portOffset = ThreadLocalRandom.current().nextInt(portCount);
     }
 
-    int getMaxProcessCount() {
-        return Math.min(MAX_PROCESS_COUNT, portCount - foreignPorts.cardinality() - serverCount);
+    /** An idle server's port counts as free, since a task can take it. */
+    int getMaxProcessCount(int busyServerCount) {
+        return Math.clamp(portCount - foreignPorts.cardinality() - busyServerCount, 0, MAX_PROCESS_COUNT);
     }
 
     void updateForeignPorts(BitSet listeningPorts) {
@@ -46,14 +49,23 @@ final class ProcessResources {
         }
     }
 
-    Allocation allocate(Assignment assignment) throws StartException {
+    /** If no port is free, {@code evictServer} returns that of a server which it has told to stop, if there is one. */
+    Allocation allocate(Assignment assignment, Supplier<OptionalInt> evictServer) throws StartException {
         if (usedPorts.cardinality() - serverCount >= MAX_PROCESS_COUNT) {
             throw new StartException("a node runs at most " + MAX_PROCESS_COUNT + " processes");
         }
-        int port = findFreePort();
         List<Integer> slots = slotAllocator.allocate(assignment);
-        usedPorts.set(port);
-        return new Allocation(assignment.getMachine(), slots, port);
+        OptionalInt port = findFreePort();
+        if (port.isEmpty()) {
+            port = evictServer.get();
+            if (port.isEmpty()) {
+                slotAllocator.release(assignment.getMachine(), slots);
+                throw describePortShortage();
+            }
+            serverCount--;
+        }
+        usedPorts.set(port.getAsInt());
+        return new Allocation(assignment.getMachine(), slots, port.getAsInt());
     }
 
     void release(Allocation allocation) {
@@ -61,8 +73,15 @@ final class ProcessResources {
         slotAllocator.release(allocation.machine(), allocation.slots());
     }
 
+    boolean hasFreePort() {
+        int previousOffset = portOffset;
+        boolean found = findFreePort().isPresent();
+        portOffset = previousOffset;
+        return found;
+    }
+
     int allocateServerPort() throws StartException {
-        int port = findFreePort();
+        int port = findFreePort().orElseThrow(this::describePortShortage);
         usedPorts.set(port);
         serverCount++;
         return port;
@@ -73,18 +92,22 @@ final class ProcessResources {
         serverCount--;
     }
 
-    private int findFreePort() throws StartException {
+    private OptionalInt findFreePort() {
         for (int attempt = 0; attempt < portCount; attempt++) {
             portOffset = (portOffset + 1) % portCount;
             int port = firstPort + portOffset;
             if (!usedPorts.get(port)) {
                 foreignPorts.set(port, !canBind(port));
                 if (!foreignPorts.get(port)) {
-                    return port;
+                    return OptionalInt.of(port);
                 }
             }
         }
-        throw new StartException("no port from %d to %d is free".formatted(firstPort, firstPort + portCount - 1));
+        return OptionalInt.empty();
+    }
+
+    private StartException describePortShortage() {
+        return new StartException("no port from %d to %d is free".formatted(firstPort, firstPort + portCount - 1));
     }
 
     private static boolean canBind(int port) {

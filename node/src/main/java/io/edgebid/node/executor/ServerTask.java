@@ -44,6 +44,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     private final ProcessContext context;
     private final String id;
     private final LeaseDeadline deadline;
+    private final PortHealth port;
     private final ActiveClock clock = new ActiveClock();
     private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
     private final CompletableFuture<Boolean> end = new CompletableFuture<>();
@@ -79,6 +80,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
         this.onChanged = onChanged;
         this.reports = launch.createReports(context.host(), this);
         this.deadline = new LeaseDeadline(context);
+        this.port = new PortHealth(launch.allocation().port());
     }
 
     String getId() {
@@ -101,6 +103,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
 
     synchronized void attachServer(ModelServer newServer) {
         server = newServer;
+        waitStartNanos = clock.readNanos();
         newServer.addTask(this);
         queueInstruction();
     }
@@ -160,8 +163,8 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
         if (result != null) {
             return result;
         }
-        return reports.describeProgress(
-                ready, failure.isEmpty() && server != null ? server.getHealth().getNotReadyReason() : failure);
+        String reason = failure.isEmpty() && server != null ? server.getHealth().getNotReadyReason() : failure;
+        return reports.describeProgress(ready, reason.isEmpty() ? port.getNotReadyReason() : reason);
     }
 
     @Override
@@ -253,12 +256,13 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
             if (ProcessHealth.hasPassed(model.heartbeatTimeoutS(), waitNanos)) {
                 fail("the task reported nothing within heartbeat_timeout_s, " + model.heartbeatTimeoutS());
             }
+        } else if (server == null) {
+            if (waitNanos >= MILLISECONDS.toNanos(PendingReleases.computeTimeoutMs(context, model))) {
+                fail(new FailedStart(PendingReleases.WAIT_REASON).getFailure());
+            }
         } else if (!isPrepared() && ProcessHealth.hasPassed(model.getStartupTimeoutS(), waitNanos)) {
-            fail("the task was not %s within startup_timeout_s, %s%s"
-                    .formatted(
-                            requested == Stage.START ? "ready" : "prepared",
-                            model.getStartupTimeoutS(),
-                            server == null ? ": " + PendingReleases.WAIT_REASON : ""));
+            fail("the task was not %s within startup_timeout_s, %s"
+                    .formatted(requested == Stage.START ? "ready" : "prepared", model.getStartupTimeoutS()));
         }
     }
 
@@ -310,6 +314,8 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     @Override
     public synchronized void onReady() {
         ready = true;
+        port.startChecking(requireNonNull(server).getHealth().getInit());
+        context.monitor().addPort(port);
         waitStartNanos = requested == Stage.START ? clock.readNanos() : waitStartNanos;
         notifyWorker();
     }
@@ -401,6 +407,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     private void markStopped() {
         stopped = true;
         deadline.remove();
+        context.monitor().removePort(port);
         if (server != null) {
             server.removeTask(this);
         }

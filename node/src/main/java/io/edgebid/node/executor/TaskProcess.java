@@ -79,14 +79,17 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
     @Override
     public void kill() {
         process.kill();
+        if (process.isLaunchCancelled()) {
+            // A launch can take longer than the watchdog, which kills every task, would wait.
+            deadline.remove();
+        }
     }
 
     @Override
     public void beforeStart() throws IOException {
         if (!memoryFree.isDone()) {
             CompletableFuture.anyOf(memoryFree, process.getStopRequest())
-                    .completeOnTimeout(
-                            null, Math.round(launch.model().getStartupTimeoutS() * 1000), TimeUnit.MILLISECONDS)
+                    .completeOnTimeout(null, PendingReleases.computeTimeoutMs(context, launch.model()), TimeUnit.MILLISECONDS)
                     .join();
         }
         if (!memoryFree.isDone()) {

@@ -34,6 +34,8 @@ abstract class ModelServerFixture {
 
     final Map<String, Object> config = new HashMap<>(Map.of("working_directory", "work"));
     final Map<String, Object> model = new HashMap<>(Map.of("server", Map.of("max_tasks", 3, "weights_mib", 512)));
+    final Map<String, Object> otherModel = new HashMap<>(
+            Map.of("command", ProcessWorker.createShellCommand("sleep 1; echo edgebid:ready; sleep 600")));
     ProcessWorker worker;
     private Path workingDirectory;
 
@@ -66,9 +68,7 @@ abstract class ModelServerFixture {
                         .toList());
         Map<String, ?> single =
                 Map.of("command", ProcessWorker.createShellCommand("touch launched; echo edgebid:ready; sleep 600"));
-        Map<String, ?> other =
-                Map.of("command", ProcessWorker.createShellCommand("sleep 1; echo edgebid:ready; sleep 600"));
-        config.put("models", Map.of(MODEL, model, "single", single, "other", other));
+        config.put("models", Map.of(MODEL, model, "single", single, "other", otherModel));
         worker = new ProcessWorker(directory, config);
     }
 

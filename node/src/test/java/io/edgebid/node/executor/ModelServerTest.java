@@ -17,6 +17,7 @@ import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor.Execution;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -193,6 +194,58 @@ class ModelServerTest extends ModelServerFixture {
 
         Files.createFile(getFile("exit"));
         single.waitUntilReady();
+    }
+
+    @Test
+    void waitForAnUnloadDoesNotCountAgainstTheStartupTimeout() throws Exception {
+        model.put("startup_timeout_s", 3);
+        otherModel.put("startup_timeout_s", 3);
+        startWorker("slow-exit");
+        loadModel();
+        waitForState(LOADED);
+        unloadModel();
+        List<ProcessWorker.Task> tasks = List.of(worker.startTask("other"), startTask(""));
+
+        Thread.sleep(3500);
+        Files.createFile(getFile("exit"));
+
+        for (ProcessWorker.Task task : tasks) {
+            assertThat(task.waitForStatus(status -> status.getPhase() != ExecutionPhase.EXECUTION_PHASE_STARTED)
+                            .getPhase())
+                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
+        }
+    }
+
+    @Test
+    void taskTakesThePortOfAnIdleServer() throws Exception {
+        try (ServerSocket socket = new ServerSocket(0)) {
+            config.putAll(Map.of("first_port", socket.getLocalPort(), "last_port", socket.getLocalPort()));
+        }
+        startWorker();
+        loadModel();
+        waitForState(LOADED);
+        int maxCount = worker.callExecutor((executor, _) -> executor.getMaxExecutionCount());
+        assertThat(maxCount).isOne();
+
+        worker.startTask("single").waitUntilReady();
+
+        assertThat(listEntries()).isEmpty();
+    }
+
+    @Test
+    void taskThatClosesItsPortIsNotReady() throws Exception {
+        startWorker();
+        ProcessWorker.Task listening = startReadyTask("listen");
+        // The node looks for a server's listeners once a second.
+        Thread.sleep(3000);
+        assertThat(listening.listStatuses())
+                .allMatch(status -> status.getNotReadyReason().isEmpty());
+
+        ProcessWorker.Task other = startReadyTask("close-others");
+
+        assertThat(listening.waitUntilNotReady().getNotReadyReason()).contains("closed port");
+        assertThat(other.listStatuses())
+                .allMatch(status -> status.getNotReadyReason().isEmpty());
     }
 
     @Test

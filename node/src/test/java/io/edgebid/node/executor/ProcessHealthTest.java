@@ -114,7 +114,7 @@ class ProcessHealthTest {
     }
 
     @Test
-    void closedPortClearsReadyUnlessTheProcessStillWorksOrNeverHadIt() throws Exception {
+    void closedPortClearsReadyUnlessTheProcessHasItsConnectionOrNeverHadIt() throws Exception {
         for (String mode : List.of("closing", "connected", "reporting")) {
             models.put(
                     mode,
@@ -134,10 +134,26 @@ class ProcessHealthTest {
         Files.createFile(directory.resolve("close"));
 
         assertThat(closing.waitUntilNotReady().getNotReadyReason()).contains("closed port");
+        assertThat(listeners.getLast().waitUntilNotReady().getNotReadyReason()).contains("closed port");
         Files.createFile(directory.resolve("reopen"));
         closing.waitUntilReady();
-        assertAlwaysHealthy(listeners);
-        assertAlwaysHealthy(List.of(noPort));
+        assertAlwaysHealthy(List.of(listeners.getFirst(), noPort));
+    }
+
+    @Test
+    void portThatClosesDuringASlowStopClearsReady() throws Exception {
+        Prerequisites.requireProgram("python3");
+        String script = "import signal, socket, sys, time; listener = socket.create_server(('', int(sys.argv[1])));"
+                + " signal.signal(signal.SIGTERM, lambda *_: listener.close());"
+                + " print('edgebid:ready', flush=True); time.sleep(600)";
+        models.put("model", Map.of("command", List.of("python3", "-c", script, "{port}")));
+        worker = new ProcessWorker(directory, Map.of("models", models, "stop_timeout_ms", 60_000));
+        Task task = worker.startTask("model");
+        task.waitUntilReady();
+
+        task.stop();
+
+        assertThat(task.waitUntilNotReady().getNotReadyReason()).contains("closed port");
     }
 
     @Test

@@ -1,0 +1,49 @@
+package io.edgebid.node.executor;
+
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+
+/** Decides whether a ready task has closed the port on which it listened. A task need not listen at all. */
+final class PortHealth {
+    private final int port;
+    private volatile @Nullable ProcessHandle init;
+    private volatile boolean hasListened;
+    private volatile String notReadyReason = "";
+    private boolean wasClosed;
+
+    PortHealth(int port) {
+        this.port = port;
+    }
+
+    /** Called once the task is ready. {@code newInit} is the first process of the PID namespace in which it runs. */
+    void startChecking(ProcessHandle newInit) {
+        init = newInit;
+    }
+
+    /** Empty unless the port is closed. */
+    String getNotReadyReason() {
+        return notReadyReason;
+    }
+
+    boolean hasStoppedListening(BitSet listeningPorts) {
+        return hasListened && !listeningPorts.get(port);
+    }
+
+    /** A server for one stream may stop listening once it has its connection. */
+    void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
+        if (listeningPorts.get(port)) {
+            detectListener();
+        }
+        boolean closed = hasStoppedListening(listeningPorts) && !connectedPorts.get(port);
+        // One reading can miss a socket while the table changes.
+        notReadyReason = closed && wasClosed ? "the process closed port " + port : "";
+        wasClosed = closed;
+    }
+
+    /** Blocks. */
+    void detectListener() {
+        if (!hasListened && init != null && TcpPorts.isListening(init, port)) {
+            hasListened = true;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.edgebid.node.executor;
+
+import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.api.json.Json;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.transport.NettyEventLoop;
+import io.edgebid.testing.Prerequisites;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+@Timeout(60)
+class KillDuringLaunchTest {
+    @Test
+    void leaseThatEndsDuringASlowLaunchDoesNotFireTheWatchdog(@TempDir Path directory) throws Exception {
+        Prerequisites.requireUserNamespaces();
+        Path work = Files.createDirectory(directory.resolve("work"));
+        Map<String, ?> model = Map.of("command", createShellCommand("touch launched; sleep 600"));
+        ProcessExecutorConfig config = Json.parse(
+                Json.toText(Map.of("models", Map.of("guest", model), "working_directory", "work"))
+                        .getBytes(UTF_8),
+                ProcessExecutorConfig.class,
+                "config");
+        CompletableFuture<Boolean> launchMayContinue = new CompletableFuture<>();
+        // The launching thread asks this first.
+        CompletableFuture<Boolean> memoryFree = new CompletableFuture<>() {
+            @Override
+            public boolean isDone() {
+                return launchMayContinue.join();
+            }
+        };
+        try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
+                Watchdog watchdog = new Watchdog();
+                TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of())) {
+            watchdog.start();
+            long namespacePid = watchdog.armTimer();
+            long bootOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
+            ProcessContext context = new ProcessContext(
+                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, bootOffsetNanos, 1000);
+            TaskLaunch launch = new TaskLaunch(
+                    Assignment.getDefaultInstance(),
+                    config.models().get("guest"),
+                    new ProcessResources.Allocation(0, List.of(), 1),
+                    "127.0.0.1");
+            TaskProcess task = new TaskProcess(context, launch, memoryFree, _ -> {});
+            CompletableFuture<Boolean> end = new CompletableFuture<>();
+            task.start(loop.nanoTime() + Timing.fromMillis(1500), () -> end.complete(true));
+
+            task.kill();
+            Thread.sleep(2000);
+            launchMayContinue.complete(true);
+            end.join();
+
+            assertThat(watchdog.armTimer()).as("the namespace of all tasks").isEqualTo(namespacePid);
+            assertThat(work.resolve("launched")).doesNotExist();
+        }
+    }
+}
