@@ -1,8 +1,8 @@
 package io.edgebid.node.executor;
 
-import java.io.OutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -58,7 +58,8 @@ final class Namespaces {
         String sharePipes = separate ? findProgram("chmod") + " a+rw /dev/stdin /dev/stdout /dev/stderr; " : "";
         // As the first process, the command would ignore unhandled signals, and its descendants would live until it had
         // released its memory and devices. The OOM killer picks it before any process that has no adjustment.
-        String initScript = "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
+        String initScript =
+                "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
         ProcessBuilder builder = createDetachedBuilder(joinWords(
                 List.of(findProgram("nsenter")),
                 separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),

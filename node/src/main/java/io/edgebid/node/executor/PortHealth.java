@@ -1,7 +1,7 @@
 package io.edgebid.node.executor;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a ready task has closed the port on which it listened. A task need not listen at all. */
 final class PortHealth {

@@ -1,6 +1,7 @@
 package io.edgebid.node.executor;
 
 import static java.util.Objects.requireNonNull;
+
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
 import java.util.concurrent.CompletableFuture;

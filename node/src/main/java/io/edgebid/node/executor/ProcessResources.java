@@ -1,14 +1,14 @@
 package io.edgebid.node.executor;
 
-import java.util.OptionalInt;
-import java.util.function.Supplier;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** Gives each task process a port, and accelerator slots that no other process on its machine has. */
 final class ProcessResources {

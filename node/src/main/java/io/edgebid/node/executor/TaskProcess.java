@@ -89,7 +89,8 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
     public void beforeStart() throws IOException {
         if (!memoryFree.isDone()) {
             CompletableFuture.anyOf(memoryFree, process.getStopRequest())
-                    .completeOnTimeout(null, PendingReleases.computeTimeoutMs(context, launch.model()), TimeUnit.MILLISECONDS)
+                    .completeOnTimeout(
+                            null, PendingReleases.computeTimeoutMs(context, launch.model()), TimeUnit.MILLISECONDS)
                     .join();
         }
         if (!memoryFree.isDone()) {

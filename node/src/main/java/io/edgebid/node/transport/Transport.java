@@ -57,6 +57,7 @@ public final class Transport implements Network {
     private final DialScheduler dialScheduler;
     private final DialScheduler blobDialScheduler;
     private final AddressCache addressCache;
+    private final PortChanges portChanges;
     private final TlsStream.Buffers buffers = new TlsStream.Buffers();
     private final Map<NodeId, PeerLink> peers = new HashMap<>();
     private final Map<NodeId, PeerLink> blobPeers = new HashMap<>();
@@ -95,6 +96,8 @@ public final class Transport implements Network {
         dialScheduler = new DialScheduler(loop, this::dialPeer);
         blobDialScheduler = new DialScheduler(loop, this::dialPeer);
         addressCache = new AddressCache(loop, resolver, warningLog);
+        portChanges = new PortChanges(
+                self, loop, address -> bindPort(address).config().setAutoRead(true), warningLog);
     }
 
     /**
@@ -117,6 +120,12 @@ public final class Transport implements Network {
      */
     public Channel bindListener(InetSocketAddress address, FrameReceiver frameReceiver) {
         receiver = frameReceiver;
+        Channel listener = bindPort(address);
+        portChanges.setListenAddress((InetSocketAddress) listener.localAddress(), entries.get(self));
+        return listener;
+    }
+
+    private Channel bindPort(InetSocketAddress address) {
         Channel listener = loop.bindListener(address, channel -> {
             if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
                 incomingHandshakes.getFirst().close();
@@ -162,6 +171,7 @@ public final class Transport implements Network {
 
     /** Uses a new directory and new credentials, and closes only the connections that they would not admit. */
     public void reconfigure(Map<NodeId, PeerEntry> newEntries, PeerTls newTls) {
+        portChanges.applyDirectory(entries, newEntries);
         entries = newEntries;
         tls = newTls;
         long delayNanos = 0;
@@ -321,12 +331,14 @@ public final class Transport implements Network {
                 onDialFailed(peer);
             } else {
                 connectSocket(
-                        peer, new InetSocketAddress(address, entry.address().getPort()));
+                        peer,
+                        new InetSocketAddress(address, entry.address().getPort()),
+                        portChanges.findPreviousPort(peer.getId()));
             }
         });
     }
 
-    private void connectSocket(PeerLink peer, InetSocketAddress address) {
+    private void connectSocket(PeerLink peer, InetSocketAddress address, @Nullable Integer fallbackPort) {
         int timeoutMillis = peer.isInSite() ? IN_SITE_CONNECT_TIMEOUT_MILLIS : CROSS_SITE_CONNECT_TIMEOUT_MILLIS;
         // The TLS engine is created only once connected, which keeps retries to a dead node cheap.
         ChannelFuture connecting = loop.createBootstrap()
@@ -336,8 +348,13 @@ public final class Transport implements Network {
                 .connect(address);
         var _ = connecting.addListener(_ -> loop.runTask(() -> {
             if (connecting.channel().isActive()) {
+                if (fallbackPort != null) {
+                    portChanges.removePreviousPort(peer.getId());
+                }
                 getDialScheduler(peer).onHandshakeStarted(peer);
                 new Connection(this, connecting.channel(), tls, peer).startHandshake();
+            } else if (fallbackPort != null && !loop.isClosed()) {
+                connectSocket(peer, new InetSocketAddress(address.getAddress(), fallbackPort), null);
             } else {
                 onDialFailed(peer);
             }

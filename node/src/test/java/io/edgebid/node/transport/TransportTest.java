@@ -20,7 +20,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
@@ -64,6 +66,34 @@ class TransportTest {
             a1.expectFrame(A0, frame);
         }
         assertThat(takeNext(a0.warnings)).contains("at most 4194304 bytes, got 4194305");
+    }
+
+    @Test
+    void reachesAPeerThatHasNotYetLoadedItsNewPort() throws Exception {
+        TestNode b0 = network.startNode(B0);
+
+        loadDirectory(a0, changePort(B0));
+        a0.sendFrame(B0, createEnvelope(1));
+
+        b0.expectFrame(A0, createEnvelope(1));
+    }
+
+    @Test
+    void listensOnItsNewPortWithoutARestart() throws Exception {
+        Map<NodeId, PeerEntry> changed = changePort(A0);
+        // A node dials those of its own site, which would hide a closed port.
+        changed.put(B0, new PeerEntry(new InetSocketAddress(InetAddress.getLoopbackAddress(), findFreePort()), 0));
+        loadDirectory(a0, changed);
+        // As after a restart, the peer knows only the new port.
+        network.entries.putAll(changed);
+        TestNode b0 = network.startNode(B0);
+
+        for (int attempt = 0; attempt < 100 && a0.deliveries.isEmpty(); attempt++) {
+            b0.sendFrame(A0, createEnvelope(1));
+            Thread.sleep(50);
+        }
+
+        assertThat(a0.deliveries).isNotEmpty();
     }
 
     @Test
@@ -225,5 +255,22 @@ class TransportTest {
         ByteBuffer actual = ByteBuffer.wrap(socket.getInputStream().readNBytes(expected.length));
         assertThat(actual.getLong(Integer.BYTES)).as("relative send time").isNotPositive();
         assertThat(actual.putLong(Integer.BYTES, 0).array()).isEqualTo(expected);
+    }
+
+    private Map<NodeId, PeerEntry> changePort(NodeId id) throws IOException {
+        Map<NodeId, PeerEntry> changed = new HashMap<>(network.entries);
+        changed.put(id, new PeerEntry(new InetSocketAddress(InetAddress.getLoopbackAddress(), findFreePort()), 0));
+        return changed;
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private static void loadDirectory(TestNode node, Map<NodeId, PeerEntry> entries) {
+        CompletableFuture.runAsync(() -> node.transport.reconfigure(entries, node.tls), node.loop::execute)
+                .join();
     }
 }
