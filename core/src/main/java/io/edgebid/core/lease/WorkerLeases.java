@@ -11,6 +11,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSupport;
+import io.edgebid.core.proto.ProcessNodes;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
@@ -77,6 +78,7 @@ public final class WorkerLeases {
                 describedSessions = List.of();
             }
             session.recordReport(report, context.getNowNanos());
+            recordExecutor(session);
         }
         // A new incarnation waits for the lease of the previous one, whose process may only be paused.
         WorkerRecord record = context.getLedger().findWorker(node);
@@ -295,10 +297,16 @@ public final class WorkerLeases {
         return sessionsByMachine.get(machine).runsProcesses;
     }
 
-    /** Returns whether any node of the site has told this leader that it runs tasks as processes. */
+    /** Returns whether any node of the site has told this leader, or an earlier one, that it runs tasks as processes. */
     public boolean runsProcesses() {
+        List<Integer> recordedNodes = context.getLedger().listProcessNodes();
         for (WorkerSession session : sessionsByNode.values()) {
-            if (session.runsProcesses) {
+            if (session.runsProcesses
+                    || (recordedNodes.contains(session.node)
+                            && context.getSite()
+                                    .machines()
+                                    .get(session.machines.getFirst())
+                                    .isPresent())) {
                 return true;
             }
         }
@@ -399,6 +407,19 @@ public final class WorkerLeases {
         return context.getAge(session.grantNanos) > Timing.addDrift(Timing.WORKER_LEASE)
                 && context.getObservedAge(Timing.NEVER) > REPORT_TIMEOUT
                 && context.getLedger().findWorker(session.node) != null;
+    }
+
+    private void recordExecutor(WorkerSession session) {
+        List<Integer> nodes = context.getLedger().listProcessNodes();
+        if (nodes.contains(session.node) != session.runsProcesses
+                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            ProcessNodes.Builder changed = ProcessNodes.newBuilder();
+            nodes.stream().filter(node -> node != session.node).forEach(changed::addNodes);
+            if (session.runsProcesses) {
+                changed.addNodes(session.node);
+            }
+            context.write(LedgerRecord.newBuilder().setPutProcessNodes(changed));
+        }
     }
 
     private void register(WorkerSession session) {

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,23 @@ class ExecutorLimitTest extends AbstractProtocolTest {
                 sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(pinToHost(2)))
                         .getAnswer(),
                 HOST);
+    }
+
+    @Test
+    void newLeaderSimulatesNoTaskWhileTheOnlyNodeWithProcessesIsDown() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
+        SimulatedNode leader = city.getLeader(ORIGIN);
+        leader.getProcessModel().setRunsProcesses(true);
+        city.advanceMillis(1000);
+        leader.kill();
+        city.advanceMillis(5000);
+
+        assertThat(city.submitTask(ORIGIN, createTask("early")).getOutcome()).isEqualTo(Outcome.OUTCOME_REFUSED);
+
+        leader.getProcessModel().setRunsProcesses(false);
+        leader.restart(DiskState.INTACT);
+        city.advanceMillis(5000);
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
     }
 
     @Test
