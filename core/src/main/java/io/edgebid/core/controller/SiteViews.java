@@ -126,7 +126,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setLeader(context.getNode().index())
                         .addAllVoters(quorum.getVoters())
                         .setFailureTolerance(quorum.getFailureTolerance())
-                        .setCapacity(toView(capacity.getEffectiveTotal()))
+                        .setCapacity(toView(capacity.getTotal()))
                         .setCommitted(toView(capacity.getCommitted()))
                         .setHeld(toView(capacity.getHeld()))
                         .setMachineCount((int) context.getSite().machines().stream()

@@ -43,16 +43,6 @@ public final class Capacity {
         return total;
     }
 
-    /** Returns the declared capacity, plus what is still reserved beyond it: lowering takes effect as tasks leave. */
-    public Resources getEffectiveTotal() {
-        Resources effective =
-                total.plus(new Resources(0, 0, Math.max(0, -getFree().uplinkMbps())));
-        for (int index = 0; index < getMachineCount(); index++) {
-            effective = effective.plus(Resources.ZERO.getExcessOver(getFreeOnMachine(index)));
-        }
-        return effective;
-    }
-
     /** Includes the machines that a reservation has named and that the directory does not declare. */
     public int getMachineCount() {
         return reserved.slots.length;

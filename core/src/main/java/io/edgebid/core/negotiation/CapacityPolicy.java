@@ -247,6 +247,7 @@ public final class CapacityPolicy {
         boolean foreign = !context.isLocal(origin);
         SitePolicy policy = context.getSite().policy();
         List<Quota> quotas = new ArrayList<>();
+        DeclaredTotal.addQuotas(capacity, quotas);
         if (foreign && policy.hostingFraction() != null) {
             Resources own = capacity.getReserved()
                     .minus(capacity.getForeign())

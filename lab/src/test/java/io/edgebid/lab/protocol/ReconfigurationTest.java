@@ -7,6 +7,7 @@ import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
@@ -39,14 +40,38 @@ class ReconfigurationTest extends AbstractProtocolTest {
                 .toList()));
 
         for (int index = 0; index < 3; index++) {
-            assertThat(city.getSite(ORIGIN).getCapacity().getAcceleratorSlots())
-                    .isEqualTo(3 - index + machineCount - 1);
+            assertThat(city.getSite(ORIGIN).getCapacity().getAcceleratorSlots()).isEqualTo(machineCount);
             assertThat(city.submitPinnedTask(ORIGIN, createTask("new"), 0).getOutcome())
                     .isEqualTo(Outcome.OUTCOME_REFUSED);
             assertExecutionSites(taskIds.get(index), ORIGIN);
             city.cancelTask(ORIGIN, taskIds.get(index));
         }
         assertPlaced(city.submitPinnedTask(ORIGIN, createTask("new"), 0), ORIGIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void siteAdmitsNothingBeyondItsTotalWhileALoweredMachineIsOverfull(boolean lowersSlots) {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
+        int memoryMib = (int) city.getSite(ORIGIN).getCapacity().getMemoryMib() / 12;
+        for (String id : createIds("old", 4)) {
+            assertPlaced(city.submitPinnedTask(ORIGIN, createTask(id).setMemoryMib(memoryMib), 0), ORIGIN);
+        }
+        Machine lowered = lowersSlots ? new Machine(0, 1, 4 * memoryMib) : new Machine(0, 4, memoryMib);
+        distribute(changeOrigin(machines -> List.of(lowered, machines.get(1), machines.get(2))));
+
+        assertThat(createIds("new", 8))
+                .map(id -> city.submitTask(ORIGIN, createTask(id).setMemoryMib(memoryMib))
+                        .getOutcome())
+                .filteredOn(Outcome.OUTCOME_PLACED::equals)
+                .hasSize(5);
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0).setDraining(true));
+        city.advanceMillis(30_000);
+        assertThat(createIds("old", 4))
+                .as("a drain still uses the other machines' room")
+                .filteredOn(id -> city.getTask(ORIGIN, id).getMachine() == 0)
+                .hasSize(1);
     }
 
     @Test

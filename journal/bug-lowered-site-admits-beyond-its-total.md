@@ -1,0 +1,12 @@
+# A lowered site admitted tasks beyond its declared total
+
+Found by a model that tested the operator's tools from outside. A machine with 4 tasks was lowered from 4 slots to 1. Its site then went from 4 to 12 committed
+slots of 9 declared, and its status showed a capacity of 12.
+
+Admission tested only single machines, and the status added each machine's excess to the capacity. The status now shows the declared total. While that is tighter than
+the machines' own room, it is a quota of every admission (`DeclaredTotal`), so other sites' predictions and making room see it too.
+A test in `Capacity.admit` would have been shorter, but would also have blocked the drain that relieves the machine, whose holds count twice.
+
+`ReconfigurationTest.siteAdmitsNothingBeyondItsTotalWhileALoweredMachineIsOverfull` shows it. `loweredCapacityTakesEffectAsTasksLeave` asserted the raised capacity, and now asserts the declared one.
+
+Room on other machines stays unused for as long as the lowered one is overfull.
