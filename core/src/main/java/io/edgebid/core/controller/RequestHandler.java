@@ -1,5 +1,7 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
@@ -38,6 +40,7 @@ final class RequestHandler {
     private final SiteViews views;
     private final RequestTable requests;
     private final TaskTable tasks;
+    private final Cancellations cancellations;
 
     RequestHandler(LeaderContext context, Components components, SiteViews views) {
         this.context = context;
@@ -45,6 +48,7 @@ final class RequestHandler {
         this.views = views;
         this.requests = components.requests;
         this.tasks = context.getLedger().getTasks();
+        this.cancellations = new Cancellations(context, components.origin, requests, views);
     }
 
     void handleRequest(RequestTable.Caller caller, ClientRequest request, long firstSentNanos) {
@@ -70,14 +74,14 @@ final class RequestHandler {
                 executeMove(caller, request, request.getRecallTaskId(), MoveCause.MOVE_CAUSE_RECALL, firstSentNanos);
             case DRAIN -> {
                 if (request.getDrain().hasDraining()) {
-                    executeOnce(caller, request, open -> requests.answer(open, handleDrain(request.getDrain())));
+                    executeOnce(caller, request, open -> requests.answer(open, limitDrainReply(handleDrain(request.getDrain()))));
                 } else {
                     answerRead(caller, handleDrain(request.getDrain()));
                 }
             }
             case SHED_TASK_COUNT -> executeOnce(caller, request, open -> planShed(request.getShedTaskCount(), open));
             case CANCEL_TASK_ID ->
-                cancel(request.getCancelTaskId(), executeOnce(caller, request, _ -> {}), firstSentNanos);
+                cancellations.cancelTask(request.getCancelTaskId(), executeOnce(caller, request, _ -> {}), firstSentNanos);
             case REMOVE_SITE_ID ->
                 executeOnce(caller, request, open -> requests.answer(open, removeSite(request.getRemoveSiteId())));
             case GET_TASK_ID -> answerRead(caller, views.describeTask(request.getGetTaskId()));
@@ -107,10 +111,25 @@ final class RequestHandler {
                 .setFingerprint(computeFingerprint(request))
                 .setRequestClass(RequestClasses.classifyRequest(request))
                 .build();
-        if (requests.open(open, caller)) {
+        if (requests.open(open, caller, isLimitExempt(request))) {
             operation.accept(open);
         }
         return open;
+    }
+
+    /** Such a request succeeds once for each task or machine, which bounds the answers that it stores. */
+    private boolean isLimitExempt(ClientRequest request) {
+        if (request.hasCancelTaskId()) {
+            TaskRecord task = tasks.findById(request.getCancelTaskId());
+            return task != null && !TaskTable.hasEnded(task);
+        }
+        DrainRequest drain = request.getDrain();
+        Capacity capacity = context.getLedger().getCapacity();
+        return drain.getDraining()
+                && (drain.hasMachine()
+                        ? RequestValidation.findMachineError(context.getSite(), drain.getMachine()) == null
+                                && !capacity.isDraining(drain.getMachine())
+                        : !capacity.getDrainState().getSite());
     }
 
     private void executeMove(
@@ -253,6 +272,14 @@ final class RequestHandler {
                         .build();
     }
 
+    /** The lists of blocked tasks must not fill the room for other answers. A read always has its list. */
+    private ClientReply limitDrainReply(ClientReply reply) {
+        return reply.hasDrain()
+                        && context.getLedger().getOutcomes().exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, 0.5)
+                ? reply.toBuilder().setDrain(reply.getDrain().toBuilder().clearBlockedTasks()).build()
+                : reply;
+    }
+
     private void planShed(int taskCount, OpenRequest request) {
         requests.answer(
                 request,
@@ -260,27 +287,6 @@ final class RequestHandler {
                         .setShedPlan(
                                 ShedPlan.newBuilder().addAllTaskIds(components.shedder.chooseTasksToShed(taskCount)))
                         .build());
-    }
-
-    /**
-     * Answers once the host has freed the capacity, or at the deadline with the host still named. The cancellation is
-     * durable either way. Every copy of the request polls, since each has its own deadline.
-     */
-    private void cancel(String taskId, OpenRequest request, long firstSentNanos) {
-        if (!requests.isOpen(request)) {
-            return;
-        }
-        TaskRecord task = tasks.findById(taskId);
-        boolean overdue = context.getAge(firstSentNanos) >= Timing.DECISION_DEADLINE;
-        // A placement that is already decided starts first, since its answer says so unless there is a fault.
-        if (task != null && (overdue || !task.hasRequest())) {
-            components.origin.end(task, TaskState.TASK_STATE_CANCELLED);
-        }
-        if (task != null && task.hasPlacement() && !overdue) {
-            context.schedule(Timing.TIMER_RESOLUTION, () -> cancel(taskId, request, firstSentNanos));
-        } else {
-            requests.answer(request, views.describeTask(taskId));
-        }
     }
 
     private ClientReply removeSite(String siteId) {

@@ -51,17 +51,28 @@ public final class OutcomeTable {
         return null;
     }
 
-    /** Returns whether new requests of this class must be rejected. Control requests displace their oldest outcomes instead. */
-    public boolean isFull(RequestClass requestClass) {
-        return requestClass != RequestClass.REQUEST_CLASS_CONTROL
-                && getQueue(requestClass).getSizeBytes() >= getLimitBytes(requestClass);
+    /**
+     * Returns the class whose outcomes rule out a new request of {@code requestClass}, or null. The cancel of a live task
+     * is exempt from its limit, so only an end to new tasks bounds those outcomes.
+     */
+    public @Nullable RequestClass findFullClass(RequestClass requestClass) {
+        if (exceedsLimitFraction(requestClass, 1)) {
+            return requestClass;
+        }
+        return requestClass == RequestClass.REQUEST_CLASS_SUBMISSION
+                        && exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, 2)
+                ? RequestClass.REQUEST_CLASS_CONTROL
+                : null;
     }
 
-    /** Counts the oldest outcomes of the class that were stored before {@code cutoffNanos}, or are displaced. */
+    /** Returns whether the outcomes of the class take at least {@code fraction} times its limit. */
+    public boolean exceedsLimitFraction(RequestClass requestClass, double fraction) {
+        return getQueue(requestClass).getSizeBytes() >= fraction * getLimitBytes(requestClass);
+    }
+
+    /** Counts the oldest outcomes of the class that were stored before {@code cutoffNanos}. */
     public int countRemovable(RequestClass requestClass, long cutoffNanos) {
-        long maxBytes =
-                requestClass == RequestClass.REQUEST_CLASS_CONTROL ? getLimitBytes(requestClass) : Long.MAX_VALUE;
-        return getQueue(requestClass).countRemovable(cutoffNanos, maxBytes);
+        return getQueue(requestClass).countRemovable(cutoffNanos, Long.MAX_VALUE);
     }
 
     void put(StoredOutcome outcome, long timeNanos) {

@@ -40,8 +40,12 @@ public final class RequestTable {
         this.admission = new AdmissionQueue(context);
     }
 
-    /** Returns whether the request is new and must be executed. A duplicate gets, or waits for, the original's reply. */
-    public boolean open(OpenRequest request, Caller caller) {
+    /**
+     * Returns whether the request is new and must be executed. A duplicate gets, or waits for, the original's reply.
+     *
+     * @param limitExempt the request is executed even if the stored answers of its class are at their limit
+     */
+    public boolean open(OpenRequest request, Caller caller, boolean limitExempt) {
         String key = request.getIdempotencyKey();
         Entry entry = openByKey.get(key);
         StoredOutcome stored = outcomes.findByKey(key);
@@ -54,13 +58,15 @@ public final class RequestTable {
                             "this idempotency key was used for a different request"));
             return false;
         }
-        if (stored != null) {
+        if (stored != null && entry == null) {
             sendReply(caller, parseReply(stored));
             return false;
         }
-        RequestClass requestClass = request.getRequestClass();
         // A shed that was accepted runs whole.
-        if (entry == null && outcomes.isFull(requestClass) && !IdempotencyKeys.isDerived(key)) {
+        RequestClass fullClass = entry != null || limitExempt || IdempotencyKeys.isDerived(key)
+                ? null
+                : outcomes.findFullClass(request.getRequestClass());
+        if (fullClass != null) {
             // Not a refusal: without a stored outcome, a delayed duplicate could still succeed.
             sendReply(
                     caller,
@@ -68,8 +74,8 @@ public final class RequestTable {
                             ErrorCode.ERROR_CODE_UNAVAILABLE,
                             "this site's stored answers to %s are at their limit of %d MiB, and each is kept for 10 minutes; retry later"
                                     .formatted(
-                                            RequestClasses.describeClass(requestClass),
-                                            OutcomeTable.getLimitMib(requestClass))));
+                                            RequestClasses.describeClass(fullClass),
+                                            OutcomeTable.getLimitMib(fullClass))));
             return false;
         }
         getEntry(request).callers().add(caller);
@@ -95,6 +101,11 @@ public final class RequestTable {
             store(request, reply);
             entry.callers().forEach(caller -> sendReply(caller, reply));
         }
+    }
+
+    /** Stores the reply that a later leader gives, in the transaction of the request's effect. The request stays open. */
+    public void storeProvisionalReply(OpenRequest request, ClientReply reply) {
+        store(request, reply);
     }
 
     public void sendReply(Caller caller, ClientReply reply) {

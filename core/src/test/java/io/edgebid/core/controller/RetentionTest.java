@@ -114,15 +114,19 @@ class RetentionTest {
     }
 
     @Test
-    void controlRequestsDisplaceTheirOldestAnswers() {
+    void controlAnswersAreNeverDisplacedAndFinallyStopSubmissions() {
         executeRequest(REQUEST_CLASS_CONTROL, "oldest", ClientReply.getDefaultInstance());
         fillClass(REQUEST_CLASS_CONTROL);
 
-        executeRequest(REQUEST_CLASS_CONTROL, "newest", ClientReply.getDefaultInstance());
+        assertThat(openRequest(REQUEST_CLASS_CONTROL, "without-effect")).isFalse();
+        assertThat(openExemptRequest("cancel")).isTrue();
+        assertThat(openRequest(REQUEST_CLASS_SUBMISSION, "accepted")).isTrue();
+        fillClass(REQUEST_CLASS_CONTROL);
         advanceSeconds(1);
 
-        assertThat(getOutcomes().findByKey("oldest")).isNull();
-        assertThat(getOutcomes().findByKey("newest")).isNotNull();
+        assertThat(getOutcomes().findByKey("oldest")).isNotNull();
+        assertThat(openRequest(REQUEST_CLASS_SUBMISSION, "rejected")).isFalse();
+        assertThat(openExemptRequest("later-cancel")).isTrue();
     }
 
     @Test
@@ -133,7 +137,7 @@ class RetentionTest {
         assertThat(openRequest(REQUEST_CLASS_SHED, "shed")).isFalse();
         assertThat(openRequest(REQUEST_CLASS_SHED, IdempotencyKeys.deriveKey("accepted", 0)))
                 .isTrue();
-        assertThat(openRequest(REQUEST_CLASS_CONTROL, "cancel")).isTrue();
+        assertThat(openExemptRequest("cancel")).isTrue();
     }
 
     @Test
@@ -225,7 +229,11 @@ class RetentionTest {
     }
 
     private boolean openRequest(RequestClass requestClass, String key) {
-        return requests.open(createRequest(requestClass, key), CALLER);
+        return requests.open(createRequest(requestClass, key), CALLER, /* limitExempt= */ false);
+    }
+
+    private boolean openExemptRequest(String key) {
+        return requests.open(createRequest(REQUEST_CLASS_CONTROL, key), CALLER, /* limitExempt= */ true);
     }
 
     private static OpenRequest createRequest(RequestClass requestClass, String key) {
