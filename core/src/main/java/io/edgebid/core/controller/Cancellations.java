@@ -1,6 +1,7 @@
 package io.edgebid.core.controller;
 
 import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;

@@ -1,8 +1,7 @@
 package io.edgebid.core.controller;
 
-import io.edgebid.core.ledger.Capacity;
-import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Replies;
@@ -17,6 +16,7 @@ import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.ShedPlan;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskDiff;
@@ -24,7 +24,6 @@ import io.edgebid.core.proto.TaskDiffs;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskSpecs;
-import io.edgebid.core.proto.TaskState;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -74,14 +73,18 @@ final class RequestHandler {
                 executeMove(caller, request, request.getRecallTaskId(), MoveCause.MOVE_CAUSE_RECALL, firstSentNanos);
             case DRAIN -> {
                 if (request.getDrain().hasDraining()) {
-                    executeOnce(caller, request, open -> requests.answer(open, limitDrainReply(handleDrain(request.getDrain()))));
+                    executeOnce(
+                            caller,
+                            request,
+                            open -> requests.answer(open, limitDrainReply(handleDrain(request.getDrain()))));
                 } else {
                     answerRead(caller, handleDrain(request.getDrain()));
                 }
             }
             case SHED_TASK_COUNT -> executeOnce(caller, request, open -> planShed(request.getShedTaskCount(), open));
             case CANCEL_TASK_ID ->
-                cancellations.cancelTask(request.getCancelTaskId(), executeOnce(caller, request, _ -> {}), firstSentNanos);
+                cancellations.cancelTask(
+                        request.getCancelTaskId(), executeOnce(caller, request, _ -> {}), firstSentNanos);
             case REMOVE_SITE_ID ->
                 executeOnce(caller, request, open -> requests.answer(open, removeSite(request.getRemoveSiteId())));
             case GET_TASK_ID -> answerRead(caller, views.describeTask(request.getGetTaskId()));
@@ -275,8 +278,12 @@ final class RequestHandler {
     /** The lists of blocked tasks must not fill the room for other answers. A read always has its list. */
     private ClientReply limitDrainReply(ClientReply reply) {
         return reply.hasDrain()
-                        && context.getLedger().getOutcomes().exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, 0.5)
-                ? reply.toBuilder().setDrain(reply.getDrain().toBuilder().clearBlockedTasks()).build()
+                        && context.getLedger()
+                                .getOutcomes()
+                                .exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, 0.5)
+                ? reply.toBuilder()
+                        .setDrain(reply.getDrain().toBuilder().clearBlockedTasks())
+                        .build()
                 : reply;
     }
 

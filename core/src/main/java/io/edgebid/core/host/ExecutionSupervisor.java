@@ -52,6 +52,7 @@ public final class ExecutionSupervisor {
     private final ExecutionRecorder recorder;
     private final LateCompletions lateCompletions;
     private final Relocator relocator;
+    private final IdleReservations idleReservations;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
 
@@ -82,6 +83,7 @@ public final class ExecutionSupervisor {
         this.recorder = new ExecutionRecorder(
                 context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
         this.lateCompletions = new LateCompletions(context, commands);
+        this.idleReservations = new IdleReservations(context, siteLeases, this::update);
         this.relocator = new Relocator(
                 context, workers, selector, restarts, executions, relocations, preparations, checkpoints, running -> {
                     instructWorker(running);
@@ -185,6 +187,7 @@ public final class ExecutionSupervisor {
     }
 
     public void handleLeaseGrant(String grantor, LeaseGrant grant) {
+        idleReservations.recordGrant(grantor, grant);
         if (siteLeases.handleGrant(grantor, grant)
                 && reservations.isHosting(grant.getLease().getOrigin())) {
             workers.renewAll();
@@ -214,6 +217,7 @@ public final class ExecutionSupervisor {
         recoverLapsedMachines();
         preparations.tick();
         relocator.tick();
+        idleReservations.tick();
         reporter.tick(executions.getStartedCount() + retryDueNanos.size());
         int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {

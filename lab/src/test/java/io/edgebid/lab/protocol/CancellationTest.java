@@ -1,23 +1,25 @@
 package io.edgebid.lab.protocol;
 
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import io.edgebid.core.proto.DrainRequest;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Random;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskState;
+import io.edgebid.lab.simulation.CityFixture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.edgebid.core.model.Timing;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.edgebid.lab.simulation.CityFixture.createTask;
+
 /** A cancel ends one task, once, although a later task has the same id. */
 class CancellationTest extends AbstractUpdateTest {
     private final ClientRequest.Builder cancellation =
@@ -25,7 +27,10 @@ class CancellationTest extends AbstractUpdateTest {
 
     @BeforeEach
     void startTaskThatStopsSlowly() {
-        city = CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 400)).addSite(HOST, 3, 0).startCity();
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 400))
+                .addSite(HOST, 3, 0)
+                .startCity();
         city.listNodes(ORIGIN).forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(300)));
         assertPlaced(putTask(createTask(TASK)), ORIGIN);
         awaitReady(TASK);
@@ -39,7 +44,9 @@ class CancellationTest extends AbstractUpdateTest {
         List<CompletableFuture<ClientReply>> puts = new ArrayList<>();
         while (!reply.isDone()) {
             puts.add(city.startRequest(
-                    ORIGIN, ClientRequest.newBuilder().setPutTask(SubmitTask.newBuilder().setSpec(createTask(TASK)))));
+                    ORIGIN,
+                    ClientRequest.newBuilder()
+                            .setPutTask(SubmitTask.newBuilder().setSpec(createTask(TASK)))));
             city.advanceMillis(0.5);
         }
         city.advanceMillis(2000);
@@ -70,20 +77,24 @@ class CancellationTest extends AbstractUpdateTest {
         putTask(createTask(TASK));
         Random random = new Random(1);
         awaitAnswers(IntStream.range(0, 300)
-                .mapToObj(_ -> random.ints(250, '0', 'z').mapToObj(Character::toString).collect(Collectors.joining()))
-                .map(id -> city.startSubmit(ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(0)))
+                .mapToObj(_ ->
+                        random.ints(250, '0', 'z').mapToObj(Character::toString).collect(Collectors.joining()))
+                .map(id ->
+                        city.startSubmit(ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(0)))
                 .toList());
         DrainRequest.Builder drain = DrainRequest.newBuilder().setDraining(true);
         city.sendDrainRequest(ORIGIN, drain);
         city.advanceMillis(20_000);
 
         for (int index = 0; index < 700; index++) {
-            assertThat(city.sendDrainRequest(ORIGIN, drain).getBlockedTaskCount()).isEqualTo(301);
+            assertThat(city.sendDrainRequest(ORIGIN, drain).getBlockedTaskCount())
+                    .isEqualTo(301);
         }
         city.advanceMillis(1000);
 
         assertThat(sendRequest(ORIGIN, cancellation)).isEqualTo(reply);
         assertThat(getTask().getState()).isEqualTo(TaskState.TASK_STATE_RUNNING);
-        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getBlockedTasksCount()).isEqualTo(301);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()).getBlockedTasksCount())
+                .isEqualTo(301);
     }
 }
