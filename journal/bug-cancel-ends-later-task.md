@@ -15,8 +15,9 @@ Answers to cancels and drains were removed early at their limit.
 
 ## Fix
 
-`Cancellations` ends one task, and then waits only for the task with that first epoch. The transaction that ends it also stores the provisional
-answer `cancelling`. The final answer is a newer row with the same key, so no format changed, and a leader of 0.4.0 reads both correctly.
+`Cancellations` ends one task, and then waits only for the task with that first epoch. The transaction that ends it also stores the key, that epoch and the provisional
+answer `cancelling`. The final answer is a newer row with the same key, so a leader of 0.4.0 executes it only once too.
+The first version let any new leader reply with the provisional answer. Seed 127 showed a task that worked on after so early an answer, so a repeat now reopens the cancel.
 An open request in the task's record would have needed format 5, and holds only one key.
 
 No answer is removed early. Bounded memory cannot keep every key of an unbounded rate, so something must be rejected: at the limit, the requests that
@@ -31,4 +32,4 @@ The same mistake elsewhere: [a late completion](bug-completion-ends-updated-task
 
 ## Cost
 
-A second stored row for each cancel of a placed task. After a failover, a cancel can be answered `cancelling` sooner than 1.2 s. The 503s above.
+A second stored row for each cancel of a placed task. The 503s above.

@@ -1,18 +1,16 @@
 package io.edgebid.core.controller;
 
-import static java.util.Objects.requireNonNull;
-
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.OpenCancel;
 import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Executes each cancel on one task, although a later task may take that task's id while the cancel is open. */
 final class Cancellations {
@@ -21,8 +19,6 @@ final class Cancellations {
     private final RequestTable requests;
     private final SiteViews views;
     private final TaskTable tasks;
-    /** The task that each open cancel has ended, whose host has not yet freed its capacity. */
-    private final Map<String, TaskRecord> endedTasksByKey = new HashMap<>();
 
     Cancellations(LeaderContext context, Origin origin, RequestTable requests, SiteViews views) {
         this.context = context;
@@ -40,34 +36,43 @@ final class Cancellations {
         if (!requests.isOpen(request)) {
             return;
         }
-        String key = request.getIdempotencyKey();
-        TaskRecord ended = endedTasksByKey.get(key);
+        StoredOutcome stored = context.getLedger().getOutcomes().findByKey(request.getIdempotencyKey());
         TaskRecord task = tasks.findById(taskId);
-        boolean overdue = context.getAge(firstSentNanos) >= Timing.DECISION_DEADLINE;
-        if (ended != null && (task == null || task.getFirstEpoch() != ended.getFirstEpoch())) {
-            TaskRecord released = ended.toBuilder().clearPlacement().build();
-            answerRequest(
-                    request,
-                    ClientReply.newBuilder().setTask(origin.describe(released)).build());
+        if (stored != null
+                && (task == null
+                        || task.getFirstEpoch() != stored.getOpenCancel().getFirstEpoch())) {
+            requests.answer(request, describeReleasedTask(stored));
             return;
         }
+        boolean overdue = context.getAge(firstSentNanos) >= Timing.DECISION_DEADLINE;
+        boolean waiting = task != null && task.hasPlacement() && !overdue;
         // A placement that is already decided starts first, since its answer says so unless there is a fault.
-        if (ended == null && task != null && (overdue || !task.hasRequest())) {
+        if (stored == null && task != null && (overdue || !task.hasRequest())) {
             origin.end(task, TaskState.TASK_STATE_CANCELLED);
-            if (task.hasPlacement() && !overdue) {
-                endedTasksByKey.put(key, requireNonNull(tasks.findById(taskId)));
-                requests.storeProvisionalReply(request, views.describeTask(taskId));
+            if (waiting) {
+                OpenCancel cancel = OpenCancel.newBuilder()
+                        .setFirstEpoch(task.getFirstEpoch())
+                        .setFinalState(TaskTable.hasEnded(task) ? task.getState() : TaskState.TASK_STATE_CANCELLED)
+                        .build();
+                requests.storeOpenCancel(request, views.describeTask(taskId), cancel);
             }
         }
-        if (task != null && task.hasPlacement() && !overdue) {
+        if (waiting) {
             context.schedule(Timing.TIMER_RESOLUTION, () -> cancelTask(taskId, request, firstSentNanos));
         } else {
-            answerRequest(request, views.describeTask(taskId));
+            requests.answer(request, views.describeTask(taskId));
         }
     }
 
-    private void answerRequest(OpenRequest request, ClientReply reply) {
-        endedTasksByKey.remove(request.getIdempotencyKey());
-        requests.answer(request, reply);
+    /** A later task has the id, or the record is removed, so only the stored reply still describes the cancelled one. */
+    private static ClientReply describeReleasedTask(StoredOutcome stored) {
+        ClientReply.Builder reply = RequestTable.parseReply(stored).toBuilder();
+        reply.getTaskBuilder()
+                .setState(stored.getOpenCancel().getFinalState())
+                .clearSite()
+                .clearMachine()
+                .clearFencingToken()
+                .clearUnreachableSinceUnixMillis();
+        return reply.build();
     }
 }

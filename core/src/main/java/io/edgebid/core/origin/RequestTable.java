@@ -13,6 +13,7 @@ import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ForwardedReply;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.OpenCancel;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StoredOutcome;
@@ -58,12 +59,12 @@ public final class RequestTable {
                             "this idempotency key was used for a different request"));
             return false;
         }
-        if (stored != null && entry == null) {
+        if (stored != null && !stored.hasOpenCancel()) {
             sendReply(caller, parseReply(stored));
             return false;
         }
         // A shed that was accepted runs whole.
-        RequestClass fullClass = entry != null || limitExempt || IdempotencyKeys.isDerived(key)
+        RequestClass fullClass = entry != null || stored != null || limitExempt || IdempotencyKeys.isDerived(key)
                 ? null
                 : outcomes.findFullClass(request.getRequestClass());
         if (fullClass != null) {
@@ -98,14 +99,14 @@ public final class RequestTable {
         Entry entry = openByKey.remove(request.getIdempotencyKey());
         if (entry != null) {
             admission.release(request.getIdempotencyKey(), reply.getAnswer());
-            store(request, reply);
+            store(request, reply, StoredOutcome.newBuilder());
             entry.callers().forEach(caller -> sendReply(caller, reply));
         }
     }
 
-    /** Stores the reply that a later leader gives, in the transaction of the request's effect. The request stays open. */
-    public void storeProvisionalReply(OpenRequest request, ClientReply reply) {
-        store(request, reply);
+    /** Stores the key in the transaction that ends the task. The request stays open, and a repeat opens it at a later leader. */
+    public void storeOpenCancel(OpenRequest request, ClientReply reply, OpenCancel cancel) {
+        store(request, reply, StoredOutcome.newBuilder().setOpenCancel(cancel));
     }
 
     public void sendReply(Caller caller, ClientReply reply) {
@@ -133,9 +134,9 @@ public final class RequestTable {
     }
 
     /** If a failover loses the last part, the request counts as unanswered and its repetition replaces the others. */
-    private void store(OpenRequest request, ClientReply reply) {
+    private void store(OpenRequest request, ClientReply reply, StoredOutcome.Builder row) {
         String key = request.getIdempotencyKey();
-        StoredOutcome.Builder row = StoredOutcome.newBuilder().setRequestClass(request.getRequestClass());
+        row.setRequestClass(request.getRequestClass());
         ByteString remaining = reply.toByteString();
         // Only a shed's plan or a drain's status can be larger, and neither has to commit atomically.
         int partCount = 0;
@@ -152,7 +153,7 @@ public final class RequestTable {
                         .setReply(remaining)));
     }
 
-    private static ClientReply parseReply(StoredOutcome stored) {
+    public static ClientReply parseReply(StoredOutcome stored) {
         try {
             return ClientReply.parseFrom(stored.getReply());
         } catch (InvalidProtocolBufferException e) {

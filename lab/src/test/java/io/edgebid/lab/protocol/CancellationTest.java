@@ -65,10 +65,19 @@ class CancellationTest extends AbstractUpdateTest {
         city.advanceMillis(3000);
         assertPlaced(putTask(createTask(TASK)), ORIGIN);
 
-        assertThat(city.callSite(ORIGIN, cancellation).getTask().getState()).isEqualTo(TaskState.TASK_STATE_CANCELLING);
+        assertThat(city.callSite(ORIGIN, cancellation).getTask().getState()).isEqualTo(TaskState.TASK_STATE_CANCELLED);
 
         city.advanceMillis(2000);
         assertRunningAt(TASK, ORIGIN);
+    }
+
+    @Test
+    void cancelThatIsRepeatedAfterAFailoverStillWaitsForTheStop() {
+        CompletableFuture<ClientReply> reply = city.startRequest(ORIGIN, cancellation);
+        city.advanceMillis(20);
+        city.getLeader(ORIGIN).kill();
+
+        assertThat(city.awaitReply(reply).getTask().getState()).isEqualTo(TaskState.TASK_STATE_CANCELLED);
     }
 
     @Test
