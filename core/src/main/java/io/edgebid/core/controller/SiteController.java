@@ -2,6 +2,7 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.lease.UnlistedMembers;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
@@ -117,6 +118,16 @@ public final class SiteController {
         advanceTime(nowNanos);
         components.workers.getCommittees().handleStatus(node, status);
         endTransaction();
+    }
+
+    public void setUnlistedMembers(UnlistedMembers members) {
+        components.workers.getCommittees().setUnlistedMembers(members);
+    }
+
+    /** Returns whether a reply of the site is long overdue. */
+    public boolean isUnanswered(String site) {
+        return context.getDirectory().containsSite(site)
+                && components.peers.getPeer(site).getSilenceNanos(context.getNowNanos()) >= Timing.REPLY_TIMEOUT;
     }
 
     public void handleBlobReport(int node, BlobReport report, long nowNanos) {

@@ -36,12 +36,17 @@ public final class CommitteeManager {
     /** Those whose promises to the previous one are over too. */
     private final Set<Integer> retiredNodes = new HashSet<>();
 
+    private UnlistedMembers unlistedMembers = new UnlistedMembers();
     private long highestReportedId;
 
     CommitteeManager(LeaderContext context, Map<Integer, WorkerSession> sessionsByNode) {
         this.context = context;
         this.sessionsByNode = sessionsByNode;
         this.directoryNodes = Set.copyOf(context.getSite().listNodes());
+    }
+
+    public void setUnlistedMembers(UnlistedMembers members) {
+        unlistedMembers = members;
     }
 
     public void handleStatus(int node, CommitteeStatus status) {
@@ -88,17 +93,25 @@ public final class CommitteeManager {
         announceCommittee();
     }
 
-    /** A node that has left the directory has been stopped, which is an operator's way to retire it. */
     private void removePreviousIfRetired() {
         CommitteeState state = getState();
         if (state.hasPrevious()
                 && state.getPrevious().getMembersList().stream()
-                                .map(CommitteeMember::getNode)
-                                .filter(node -> retiredNodes.contains(node) || !directoryNodes.contains(node))
+                                .filter(member -> retiredNodes.contains(member.getNode()) || wasRemoved(member))
                                 .count()
                         >= Committees.getRetiringCount(state.getPrevious())) {
             writeState(state.toBuilder().clearPrevious());
         }
+    }
+
+    /**
+     * A node that has left the directory has been stopped, which is an operator's way to retire it. One that only a newer
+     * directory lists may be running.
+     */
+    private boolean wasRemoved(CommitteeMember member) {
+        return !directoryNodes.contains(member.getNode())
+                && !context.getDirectory().getSite(context.getSiteId()).isAppendedIndex(member.getNode())
+                && !unlistedMembers.contains(member);
     }
 
     /** A node has a higher id than the ledger only after a forced recovery has lost a change. */

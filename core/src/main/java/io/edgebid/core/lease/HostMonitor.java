@@ -132,10 +132,9 @@ final class HostMonitor {
     }
 
     /** Returns whether no grant of the revoked generation, from the origin or from a majority, can be in force. */
-    boolean areGrantsOver(Generation generation) {
-        // A site that has left the directory is stopped for good.
-        Predicate<String> isOver = witness -> getWitnessState(witness).grantExpiryNanos <= context.getNowNanos()
-                || !context.getDirectory().containsSite(witness);
+    boolean areGrantsOver(Generation generation, Predicate<String> isDeleted) {
+        Predicate<String> isOver = witness ->
+                getWitnessState(witness).grantExpiryNanos <= context.getNowNanos() || isDeleted.test(witness);
         return areOwnGrantsOver()
                 && Majority.isSatisfied(generation.getWitnessesList(), isOver)
                 && Majority.isSatisfied(generation.getPreviousWitnessesList(), isOver);

@@ -218,6 +218,11 @@ public final class SiteLeaseGrantor {
         return witnessSelector.isExcluded(peers.getPeer(site));
     }
 
+    /** The directory alone does not show that a site is gone for good, since a newer one may have added it. */
+    private boolean isDeleted(String site) {
+        return !context.getDirectory().containsSite(site) && isRemoved(site);
+    }
+
     /** Tells each witness that has lost entries that the generation is still in force. */
     private void confirmGeneration(Generation generation) {
         HostMonitor monitor = getMonitor(generation.getSite());
@@ -240,7 +245,7 @@ public final class SiteLeaseGrantor {
     private void continueRevocation(Generation generation, Listener listener) {
         String host = generation.getSite();
         HostMonitor monitor = getMonitor(host);
-        if (monitor.areGrantsOver(generation) || monitor.hasHandedOver()) {
+        if (monitor.areGrantsOver(generation, this::isDeleted) || monitor.hasHandedOver()) {
             listener.onLeaseOver(host);
             context.write(LedgerRecord.newBuilder().setRemoveGrantedGenerationSite(host));
             monitorsByHost.remove(host);

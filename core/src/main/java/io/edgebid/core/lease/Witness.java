@@ -50,7 +50,8 @@ public final class Witness {
 
     public void handleWitnessRequest(String origin, WitnessRequest request) {
         LeaseId lease = request.getLease();
-        if (!lease.getOrigin().equals(origin) || !context.getDirectory().containsSite(lease.getHost())) {
+        // The host may have left the directory, while its origin still waits for the revocation.
+        if (!lease.getOrigin().equals(origin)) {
             return;
         }
         if (request.getRevoke() && !context.getLedger().isRevoked(lease)) {

@@ -186,8 +186,9 @@ class FallbackLeaseTest extends AbstractProtocolTest {
         Site site = directory.getSite(ORIGIN);
         List<Machine> machines = site.machines().subList(0, 4);
 
-        Directory smaller =
-                new Directory(List.of(new Site(ORIGIN, "", site.uplinkMbps(), machines), directory.getSite(HOST)));
+        // As city init writes it: a removed machine stays in the list as absent.
+        Directory smaller = new Directory(
+                List.of(new Site(ORIGIN, "", site.uplinkMbps(), machines).padMachines(5), directory.getSite(HOST)));
         IntStream.of(0, 1).forEach(index -> city.getNode(ORIGIN, index).replaceDirectory(smaller));
         city.advanceMillis(4500);
 

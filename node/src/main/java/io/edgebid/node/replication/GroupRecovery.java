@@ -2,6 +2,7 @@ package io.edgebid.node.replication;
 
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Site;
+import io.edgebid.node.proto.CommitPoint;
 import io.edgebid.node.proto.Fence;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogPosition;
@@ -90,11 +91,11 @@ final class GroupRecovery {
             return;
         }
         long nowNanos = local.getLoop().nanoTime();
-        SequencedSet<Integer> nodes = listRequiredNodes();
+        SiteDisks disks = new SiteDisks(local, peers);
+        SequencedSet<Integer> nodes = listRequiredNodes(disks);
         List<Integer> missingNodes =
                 nodes.stream().filter(node -> !isPresent(node)).toList();
         nodes.removeAll(missingNodes);
-        SiteDisks disks = new SiteDisks(local, peers);
         if (!isFounder() || isBlocked(missingNodes, disks, nowNanos)) {
             proposer = null;
             stallStartNanos = nowNanos;
@@ -115,7 +116,7 @@ final class GroupRecovery {
     }
 
     /** Returns this node, then each node that may hold a committed entry which this node's log lacks, voters first. */
-    private SequencedSet<Integer> listRequiredNodes() {
+    private SequencedSet<Integer> listRequiredNodes(SiteDisks disks) {
         SequencedSet<Integer> nodes = new LinkedHashSet<>(List.of(local.getId().index()));
         List<Membership> memberships = local.getStore().getLatestMemberships();
         memberships.forEach(membership -> membership.getVotersList().forEach(voter -> nodes.add(voter.getNode())));
@@ -125,8 +126,28 @@ final class GroupRecovery {
             // The learner's promotion can commit on the learner and only one of these voters.
             memberships.getFirst().getLearnersList().forEach(learner -> nodes.add(learner.getNode()));
         }
+        if (!memberships.isEmpty() && isCommitted(memberships.getFirst())) {
+            Membership latest = memberships.getFirst();
+            boolean quorumProven = latest.getLearnersCount() == 0 && disks.hasProvenQuorum(latest);
+            nodes.removeIf(node -> !isPresent(node) && (quorumProven || !hasMember(latest, node)));
+        }
         streamFences().filter(this::mayHaveNewerGroup).forEach(fence -> nodes.addAll(fence.getNodesList()));
         return nodes;
+    }
+
+    /** The previous membership then no longer matters. */
+    private boolean isCommitted(Membership membership) {
+        CommitPoint commitPoint = local.getCommitPoint();
+        return commitPoint
+                        .getPosition()
+                        .getGroup()
+                        .equals(local.getStore().getPosition().getGroup())
+                && commitPoint.getMembership().equals(membership);
+    }
+
+    private static boolean hasMember(Membership membership, int node) {
+        return Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
+                .anyMatch(member -> member.getNode() == node);
     }
 
     private Stream<Fence> streamFences() {

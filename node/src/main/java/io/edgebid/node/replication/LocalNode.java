@@ -42,6 +42,8 @@ final class LocalNode {
     private CommitPoint commitPoint = CommitPoint.getDefaultInstance();
     private LogSource source = LogSource.LOG_SOURCE_ORIGINAL;
     private LogPosition sourcePosition = LogPosition.getDefaultInstance();
+    private @Nullable Member stoppedVoter;
+    private LogPosition finalPosition = LogPosition.getDefaultInstance();
     private List<Integer> voters;
     private List<Integer> otherNodes;
     private long withdrawnUntilNanos = Long.MIN_VALUE;
@@ -145,6 +147,31 @@ final class LocalNode {
         endpoint = drawEndpoint(id, platform);
     }
 
+    /**
+     * Leaves the group, and tells one other voter where this log ends. That voter can later vouch for this node's disk. Two that
+     * could would each be able to continue with a copy of it.
+     */
+    void leaveGroupAtShutdown() {
+        RaftMember current = member;
+        if (current != null) {
+            Endpoint recipient = current.findLiveVoter();
+            current.close();
+            store.closeLog();
+            if (recipient != null) {
+                sendStatus(recipient, PeerStatus.Request.RECORD_FINAL_POSITION);
+            }
+        }
+        leaveGroup();
+    }
+
+    /** It is kept only in memory, which cannot be stale. */
+    void recordFinalPosition(Endpoint voter, LogPosition position) {
+        if (member != null && member.getState().isVotingMember(endpoint)) {
+            stoppedVoter = voter.encode();
+            finalPosition = position;
+        }
+    }
+
     void leaveGroupIfExcluded() {
         if (member != null && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
             leaveGroup();
@@ -222,6 +249,9 @@ final class LocalNode {
                 .setSource(getLogSource())
                 .setFence(fence)
                 .setCommitPoint(commitPoint);
+        if (stoppedVoter != null) {
+            status.setStoppedVoter(stoppedVoter).setFinalPosition(finalPosition);
+        }
         return member == null ? status : status.setGroup(member.getGroup());
     }
 

@@ -88,6 +88,7 @@ final class MessageValidator {
     private static void checkStatus(PeerStatus status) {
         checkGroup(status.getGroup(), 0);
         checkPosition(status.getPosition());
+        checkPosition(status.getFinalPosition());
         checkGroup(status.getFence().getGroup(), 0);
         checkPosition(status.getFence().getPosition());
         status.getFence().getNodesList().forEach(MessageValidator::checkNode);

@@ -3,6 +3,7 @@ package io.edgebid.node.replication;
 import static io.edgebid.node.replication.EntryCodec.MODELS;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Timing;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.RaftPacket;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation's MicroRaft node in one group. */
 final class RaftMember {
@@ -37,7 +39,7 @@ final class RaftMember {
     private static final int MAX_PENDING_ENTRY_COUNT = 1024;
 
     private static final int MAX_BATCH_ENTRY_COUNT = 256;
-    /** Limits the elections at a site whose disks are all slow. */
+    /** Limits the elections at a site whose disks are all slow, or whose voters each lack a link. */
     private static final long MIN_TRANSFER_INTERVAL_NANOS = 30_000_000_000L;
 
     private final LocalNode local;
@@ -53,6 +55,8 @@ final class RaftMember {
     /** The term in which the replica has been told that it leads, or 0. */
     private int leadershipTerm;
 
+    private @Nullable Endpoint latestVoter;
+    private long leadershipNanos;
     private long nextTransferNanos;
 
     private RaftMember(LocalNode local, GroupId group, RaftNode.RaftNodeBuilder builder) {
@@ -129,6 +133,9 @@ final class RaftMember {
 
     void receivePacket(Endpoint sender, RaftPacket packet) {
         failureDetector.recordContact(sender);
+        if (getState().isVotingMember(sender)) {
+            latestVoter = sender;
+        }
         if (failureDetector.contestPreVote(sender, packet)) {
             return;
         }
@@ -189,6 +196,7 @@ final class RaftMember {
     void onNewTermApplied(int term) {
         if (isRaftLeader() && term == getState().term()) {
             leadershipTerm = term;
+            leadershipNanos = local.getLoop().nanoTime();
             local.getLoop().runGuarded(local.getReplica()::onLeadershipGained);
         }
     }
@@ -218,11 +226,31 @@ final class RaftMember {
                 : listResponsiveVoters().stream().max(Comparator.comparingLong(this::getMatchIndex));
         if (successor.isEmpty()) {
             onFinished.run();
-            return;
+        } else {
+            transferLeadership(successor.get(), onFinished);
         }
+    }
+
+    /** See {@link ReplicatedLog#offerLeadership}. An earlier request may concern the previous leader. */
+    void offerLeadership(int successorNode) {
+        long nowNanos = local.getLoop().nanoTime();
+        if (leadershipTerm != 0
+                && nowNanos >= nextTransferNanos
+                && nowNanos - leadershipNanos > Timing.WORKER_HEARTBEAT_INTERVAL) {
+            listResponsiveVoters().stream()
+                    .filter(voter -> voter.node() == successorNode)
+                    .findFirst()
+                    .ifPresent(successor -> {
+                        nextTransferNanos = nowNanos + MIN_TRANSFER_INTERVAL_NANOS;
+                        transferLeadership(successor, () -> {});
+                    });
+        }
+    }
+
+    private void transferLeadership(Endpoint successor, Runnable onFinished) {
         // MicroRaft rejects appends during a transfer and accepts them again if it fails.
         endLeadership();
-        observeFuture(node.transferLeadership(successor.get()), _ -> {
+        observeFuture(node.transferLeadership(successor), _ -> {
             stepDown();
             onFinished.run();
         });
@@ -283,6 +311,12 @@ final class RaftMember {
 
     boolean isClosed() {
         return scheduler.isClosed();
+    }
+
+    /** Returns the voter that this member heard last. */
+    @Nullable
+    Endpoint findLiveVoter() {
+        return latestVoter;
     }
 
     List<Endpoint> listResponsiveVoters() {

@@ -60,6 +60,12 @@ public interface ReplicatedLog extends Quorum {
     /** Passes leadership to another voter, if this node has it and one responds, then runs {@code onFinished}. */
     void transferLeadership(Runnable onFinished);
 
+    /** Passes leadership to a voter with better links, unless this node does not lead, has only just begun, or did so lately. */
+    void offerLeadership(int node);
+
+    /** Called at each tick while this node gets no lease from {@code leader}. Has a voter lead that it reaches. */
+    void probeLeader(int leader);
+
     /**
      * Starts a new group from the newest log among the reachable nodes, on an operator's order, although a voter is
      * missing. Refuses if the site has a quorum.

@@ -3,6 +3,7 @@ package io.edgebid.node.replication;
 import io.edgebid.node.proto.LogPosition;
 import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.proto.Member;
+import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.PeerStatus;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,21 @@ final class SiteDisks {
         return local.getOtherNodes().stream()
                 .filter(node -> !statusesByNode.containsKey(node))
                 .toList();
+    }
+
+    /**
+     * Returns whether two voters of {@code membership} are present with everything that they have acknowledged: one whose process
+     * has run since the other's stop, and the other with the log that it then announced. Each committed entry is on one of them.
+     */
+    boolean hasProvenQuorum(Membership membership) {
+        return statusesByNode.entrySet().stream().anyMatch(entry -> {
+            Member stopped = entry.getValue().getStoppedVoter();
+            PeerStatus restarted = statusesByNode.get(stopped.getNode());
+            return voters.contains(entry.getKey())
+                    && membership.getVotersList().contains(stopped)
+                    && restarted != null
+                    && !LogOrder.isNewer(entry.getValue().getFinalPosition(), restarted.getPosition());
+        });
     }
 
     /** Lists the voters whose disks may lack what they have acknowledged. */

@@ -37,6 +37,7 @@ public final class SiteLog implements ReplicatedLog {
     private final GuardedLoop loop;
     private final StatusTable peers;
     private final GroupRecovery recovery;
+    private final LeaderReachability reachability;
     private @Nullable VoterReplacement replacement;
     private boolean started;
     private boolean tickScheduled;
@@ -48,6 +49,7 @@ public final class SiteLog implements ReplicatedLog {
         this.loop = local.getLoop();
         this.peers = new StatusTable(loop);
         this.recovery = new GroupRecovery(local, peers);
+        this.reachability = new LeaderReachability(local, peers);
     }
 
     @Override
@@ -203,12 +205,10 @@ public final class SiteLog implements ReplicatedLog {
             switch (status.getRequest()) {
                 case ACCEPT_FENCE -> recovery.handleFence(status.getFence());
                 case FORCE_RECOVERY -> recovery.permitForcedRecovery();
-                case NONE,
-                        PROBE,
-                        RECORD_FINAL_POSITION,
-                        REPORT_UNREACHABLE_LEADER,
-                        TRANSFER_LEADERSHIP,
-                        UNRECOGNIZED -> {}
+                case RECORD_FINAL_POSITION -> local.recordFinalPosition(sender, status.getPosition());
+                case REPORT_UNREACHABLE_LEADER -> reachability.handleReport();
+                case TRANSFER_LEADERSHIP -> offerLeadership(sender.node());
+                case NONE, PROBE, UNRECOGNIZED -> {}
             }
             recovery.advanceRecovery();
             findReplacement().ifPresent(VoterReplacement::advanceReplacement);
@@ -304,6 +304,16 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public void offerLeadership(int node) {
+        loop.execute(() -> findMember().ifPresent(member -> member.offerLeadership(node)));
+    }
+
+    @Override
+    public void probeLeader(int leader) {
+        loop.execute(() -> reachability.probeLeader(leader));
+    }
+
+    @Override
     public void forceRecovery(Consumer<RecoveryResult> onResult) {
         loop.execute(new ForcedRecovery(local, peers, recovery, onResult)::pollSite);
     }
@@ -330,7 +340,7 @@ public final class SiteLog implements ReplicatedLog {
     @Override
     public void stop(Runnable onStopped) {
         transferLeadership(() -> {
-            loop.runGuarded(local::leaveGroup);
+            loop.runGuarded(local::leaveGroupAtShutdown);
             loop.stop();
             onStopped.run();
         });

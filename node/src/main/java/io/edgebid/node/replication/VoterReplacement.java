@@ -72,7 +72,10 @@ final class VoterReplacement {
                 return;
             }
         }
-        if (needsVoter()) {
+        Optional<Endpoint> deletedVoter = findDeletedVoter();
+        if (deletedVoter.isPresent()) {
+            changeMembership(deletedVoter.get(), MembershipChangeMode.REMOVE_MEMBER);
+        } else if (needsVoter()) {
             // A restarted voter comes first, since other sites are connected to its node.
             listStandbys().stream()
                     .filter(standby -> peers.getFormatVersion(standby)
@@ -100,6 +103,13 @@ final class VoterReplacement {
                 changeMembership(redundant, MembershipChangeMode.REMOVE_MEMBER);
             }
         }
+    }
+
+    /** A site that has shrunk to two nodes has no standby to wait for, and every recovery would wait for this voter. */
+    private Optional<Endpoint> findDeletedVoter() {
+        return local.getOtherNodes().size() == 1 && leader.getState().votingMemberCount() == Site.VOTER_COUNT
+                ? findFailedVoter().filter(voter -> !local.getOtherNodes().contains(voter.node()))
+                : Optional.empty();
     }
 
     private boolean needsVoter() {

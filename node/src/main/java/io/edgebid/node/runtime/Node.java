@@ -5,6 +5,7 @@ import io.edgebid.core.gateway.Gateway;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.leader.SchedulingDelay;
+import io.edgebid.core.lease.UnlistedMembers;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
@@ -57,6 +58,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final LeaderTracker leaders;
     private final NodeLifecycle lifecycle;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
+    private final UplinkMonitor uplink;
+    private final UnlistedMembers unlistedMembers = new UnlistedMembers();
     private Directory directory;
     private @Nullable LeaderRuntime leadership;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
@@ -88,6 +91,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
+        this.uplink = new UplinkMonitor(loop, log::offerLeadership);
         this.lifecycle = new NodeLifecycle(loop, log, worker, gateway, leaders);
     }
 
@@ -180,12 +184,19 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             log.recordLoad();
         }
         switch (frame.getBodyCase()) {
-            case ENVELOPE ->
+            case ENVELOPE -> {
+                uplink.recordDirectEnvelope();
                 deliverIfLeading(controller ->
                         controller.handleEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos, nowNanos));
+            }
             case RELAYED ->
-                deliverIfLeading(controller -> controller.handleEnvelope(
-                        frame.getRelayed().getSite(), frame.getRelayed().getEnvelope(), nowNanos, nowNanos));
+                deliverIfLeading(controller -> {
+                    String site = frame.getRelayed().getSite();
+                    controller.handleEnvelope(site, frame.getRelayed().getEnvelope(), nowNanos, nowNanos);
+                    if (controller.isUnanswered(site)) {
+                        uplink.recordRelayedEnvelope(sender.index());
+                    }
+                });
             case REQUEST ->
                 deliverIfLeading(controller -> controller.handleRequest(sender.index(), frame.getRequest(), nowNanos));
             case WORKER_REPORT ->
@@ -206,6 +217,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void handleCommitteeMessage(int node, CommitteeMessage message, long nowNanos) {
         fallbackLease.handleMessage(node, message, nowNanos);
+        if (message.hasCommittee()) {
+            unlistedMembers.recordCommittee(message.getCommittee(), getOwnSite());
+        }
         if (message.hasStatus()) {
             deliverIfLeading(controller -> controller.handleCommitteeStatus(node, message.getStatus(), nowNanos));
         }
@@ -291,6 +305,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     gateway.getLeaderContactNanos(),
                     log,
                     platform.wallClock()::millis);
+            controller.setUnlistedMembers(unlistedMembers);
+            uplink.recordDirectEnvelope();
             leadership =
                     new LeaderRuntime(context, controller, log, replica, loop, this::send, observer, this::abandonTerm);
         }
@@ -333,6 +349,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (!lifecycle.isStopped()) {
             worker.step(loop.nanoTime());
             fallbackLease.step(loop.nanoTime());
+            probeSilentLeader();
             blobs.tick();
             long nowNanos = loop.nanoTime();
             long dueNanos = nowNanos + Timing.computeTickDelay(nowNanos);
@@ -340,6 +357,15 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 schedulingDelay.addSample(dueNanos, loop.nanoTime());
                 stepWorker();
             });
+        }
+    }
+
+    /** Only a worker whose lease has missed a renewal asks. */
+    private void probeSilentLeader() {
+        NodeId leader = leaders.getLeader();
+        long staleNanos = loop.nanoTime() + Timing.WORKER_LEASE - 2 * Timing.WORKER_HEARTBEAT_INTERVAL;
+        if (leader != null && !leader.equals(settings.id()) && worker.getLeaseExpiryNanos() < staleNanos) {
+            log.probeLeader(leader.index());
         }
     }
 

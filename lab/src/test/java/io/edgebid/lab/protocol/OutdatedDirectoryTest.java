@@ -1,0 +1,115 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Site;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a directory omits may have been deleted, or may be listed only in a newer one. */
+class OutdatedDirectoryTest extends AbstractRepairTest {
+    /** The added machine has a new index, or one that was unused. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void votersThatMissedAnAddedMachineDoNotTakeItForStopped(boolean appended) {
+        city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
+        city.getNode(ORIGIN, 4).cutPower();
+        city.advanceMillis(8000);
+        List<SimulatedNode> followers = city.listNodes(ORIGIN).stream()
+                .filter(node -> node.getStatus().voter() && !node.getStatus().leader())
+                .toList();
+        followers.forEach(node -> node.replaceDirectory(omitLastMachine(appended)));
+        city.getNode(ORIGIN, 4).restart(DiskState.INTACT);
+        city.advanceMillis(8000);
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
+        city.advanceMillis(3000);
+
+        splitSite(followers);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a machine that was already down cannot show that the failed ones have stopped",
+            withExceptions = AssertionError.class)
+    void anyThirdMachineRestartsTheTasksOfThreeFailedOnes() {
+        failThreeMachines();
+
+        city.getNode(ORIGIN, 5).restart(DiskState.INTACT);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN);
+    }
+
+    @Test
+    void restoredOriginRestartsATaskWhoseHostWasDeleted() throws IOException {
+        startCity(WITNESS);
+        submitToHost();
+        backUpSite(ORIGIN);
+        stopSite(HOST);
+        stopSite(ORIGIN);
+        restoreSite(ORIGIN);
+
+        deleteSite(HOST, ORIGIN, WITNESS);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    @Test
+    void originThatMissedAnAddedWitnessWaitsForIt() {
+        startCity(WITNESS);
+        submitToHost();
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(1000);
+
+        deleteSite(WITNESS, ORIGIN);
+        city.advanceMillis(30_000);
+
+        assertExecutionsInTurn(HOST);
+    }
+
+    private void failThreeMachines() {
+        city = CityFixture.builder().addSite(ORIGIN, 6, 4).startCity();
+        city.getNode(ORIGIN, 5).cutPower();
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
+        city.advanceMillis(8000);
+        List.of(2, 3, 4).forEach(index -> city.getNode(ORIGIN, index).cutPower());
+        city.advanceMillis(8000);
+        assertThat(city.listExecutions(TASK)).hasSize(1);
+    }
+
+    private void splitSite(List<SimulatedNode> side) {
+        List<Integer> indexes = side.stream().map(node -> node.getId().index()).toList();
+        city.interceptFrames(sent -> indexes.contains(sent.sender().index())
+                != indexes.contains(sent.receiver().index()));
+    }
+
+    private Directory omitLastMachine(boolean appended) {
+        Site site = city.getSimulation().getDirectory().getSite(ORIGIN);
+        List<Machine> machines = site.machines().subList(0, 4);
+        Site shorter = new Site(ORIGIN, site.district(), site.uplinkMbps(), machines);
+        return new Directory(List.of(appended ? shorter : shorter.padMachines(5)));
+    }
+
+    private void deleteSite(String deletedSite, String... informedSites) {
+        Directory directory = new Directory(city.getSimulation().getDirectory().getSites().stream()
+                .filter(site -> !site.id().equals(deletedSite))
+                .toList());
+        for (String site : informedSites) {
+            city.listNodes(site).forEach(node -> node.replaceDirectory(directory));
+        }
+    }
+}
