@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index counts the site's changes from 1, identically on every replica and across restarts
  * @param machine null for forwarding uplink
+ * @param weightsMib of the task's model server, which are not part of {@code resources}
  */
 public record CapacityChange(
         long index,
@@ -20,7 +21,9 @@ public record CapacityChange(
         @Nullable Integer machine,
         Resources resources,
         MoveCause cause,
-        List<String> deviceIds) {
+        List<String> deviceIds,
+        String model,
+        int weightsMib) {
     /** {@code COMMIT} replaces the hold of the same reservation, if there is one. */
     public enum Kind {
         HOLD,

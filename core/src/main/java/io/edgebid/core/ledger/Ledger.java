@@ -384,6 +384,8 @@ public final class Ledger {
                 forwarding ? null : reservation.getMachine(),
                 Resources.of(reservation.getSpec()),
                 reservation.getCause(),
-                reservation.getDeviceIdsList()));
+                reservation.getDeviceIdsList(),
+                reservation.getSpec().getModel(),
+                reservation.getWeightsMib()));
     }
 }

@@ -77,6 +77,7 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
     private static final class LedgerReplay {
         private final String site;
         private final SiteUsage usage;
+        private final ServerWeights weights = new ServerWeights();
         private final Consumer<Violation> violations;
         private final Map<String, LedgerLine> lastLineById = new HashMap<>();
         /** What each machine had free before the current log entry began to change the current task. */
@@ -107,7 +108,8 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
                         "follows " + (previous == null ? "no hold or commit" : previous.event()));
             }
             if (previous != null && previous.event() != CapacityChange.Kind.RELEASE) {
-                usage.release(previous.machine(), Reservation.getResources(previous));
+                usage.release(
+                        previous.machine(), Reservation.getResources(previous).plus(weights.accountLine(previous, -1)));
                 if (line.event() == CapacityChange.Kind.RELEASE && !amount.equals(Reservation.getResources(previous))) {
                     reportViolation(
                             Rule.INVALID_LEDGER_CHANGE,
@@ -116,14 +118,15 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
                 }
             }
             if (line.event() != CapacityChange.Kind.RELEASE) {
-                if (isOvercommit(line)) {
+                Resources demand = amount.plus(weights.accountLine(line, 1));
+                if (isOvercommit(line, demand)) {
                     reportViolation(
                             Rule.OVERCOMMIT,
                             line,
-                            "takes " + amount + " on machine " + line.machine() + ", which has "
+                            "takes " + demand + " on machine " + line.machine() + ", which has "
                                     + usage.getFreeResources(line.machine()) + " free");
                 }
-                usage.allocate(line.machine(), amount);
+                usage.allocate(line.machine(), demand);
             }
         }
 
@@ -171,11 +174,11 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
         }
 
         /** After a capacity was lowered, a task may keep what it had, but must not add to the excess. */
-        private boolean isOvercommit(LedgerLine line) {
+        private boolean isOvercommit(LedgerLine line, Resources demand) {
             Resources earlierExcess =
                     Resources.ZERO.getExcessOver(requireNonNull(earlierFreeByMachine.get(line.machine())));
             return hasNegativeAmount(
-                    usage.getFreeResources(line.machine()).plus(earlierExcess).minus(Reservation.getResources(line)));
+                    usage.getFreeResources(line.machine()).plus(earlierExcess).minus(demand));
         }
 
         private static boolean isValidTransition(@Nullable LedgerLine previous, LedgerLine line) {

@@ -76,6 +76,7 @@ public record RunRecord(
                 line.memoryMib(),
                 line.uplinkMbps(),
                 line.cause(),
-                line.devices());
+                line.devices(),
+                line.server());
     }
 }

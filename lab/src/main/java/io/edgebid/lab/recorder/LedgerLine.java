@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the reservation, as a string because 64 bits do not fit a JSON number
  * @param machine null for forwarding uplink
  * @param devices null unless the machine lists its devices and the task has slots
+ * @param server null unless the task runs in a model server with weights
  */
 public record LedgerLine(
         long timeUs,
@@ -25,7 +26,11 @@ public record LedgerLine(
         long memoryMib,
         long uplinkMbps,
         @Nullable Cause cause,
-        @Nullable List<String> devices) {
+        @Nullable List<String> devices,
+        @Nullable Server server) {
+    /** The weights take memory once for all reservations of the model on the same machine and devices. */
+    public record Server(String model, int weightsMib) {}
+
     public List<String> listDevices() {
         return devices == null ? List.of() : devices;
     }

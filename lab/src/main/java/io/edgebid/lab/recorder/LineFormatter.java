@@ -41,6 +41,9 @@ final class LineFormatter {
         if (line.devices() != null) {
             appendKey("devices").append(Json.toText(line.devices()));
         }
+        if (line.server() != null) {
+            appendKey("server").append(Json.toText(line.server()));
+        }
         return endLine();
     }
 

@@ -100,7 +100,8 @@ public final class RunRecorder implements NodeObserver {
                 change.resources().memoryMib(),
                 change.resources().uplinkMbps(),
                 LedgerLine.Cause.of(change.cause()),
-                change.deviceIds().isEmpty() ? null : change.deviceIds()));
+                change.deviceIds().isEmpty() ? null : change.deviceIds(),
+                change.weightsMib() == 0 ? null : new LedgerLine.Server(change.model(), change.weightsMib())));
     }
 
     @Override

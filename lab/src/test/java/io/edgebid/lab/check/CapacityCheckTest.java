@@ -6,6 +6,7 @@ import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.Resources;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.lab.recorder.LedgerLine;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,19 @@ class CapacityCheckTest extends CheckerFixture {
     void rejectsAnyChangeAfterRelease(CapacityChange.Kind kind) {
         record.addHold("a", HOST, 10, 20).addChange(HOST, END_MS, kind, "a10", "a", 0, RecordBuilder.DEMAND);
         assertBrokenRules(Rule.INVALID_LEDGER_CHANGE);
+    }
+
+    @Test
+    void countsTheWeightsOfEachServerOnceWhileItHasReservations() {
+        addServerChange(1, CapacityChange.Kind.COMMIT, "a", "first");
+        addServerChange(2, CapacityChange.Kind.COMMIT, "b", "first");
+        addServerChange(3, CapacityChange.Kind.RELEASE, "a", "first");
+        addServerChange(4, CapacityChange.Kind.RELEASE, "b", "first");
+        addServerChange(5, CapacityChange.Kind.COMMIT, "c", "second");
+        assertNoViolation();
+
+        addServerChange(6, CapacityChange.Kind.COMMIT, "d", "first");
+        assertBrokenRules(Rule.OVERCOMMIT);
     }
 
     @Test
@@ -111,5 +125,12 @@ class CapacityCheckTest extends CheckerFixture {
                 .addRun("b", ORIGIN, 0, 7100, END_MS, null);
 
         assertNoViolation();
+    }
+
+    /** The weights take most of the machine's memory. */
+    private void addServerChange(long logIndex, CapacityChange.Kind kind, String task, String model) {
+        LedgerLine.Server server = new LedgerLine.Server(model, 150);
+        record.addLedgerLine(
+                HOST, new LedgerLine(END_MS * 1000, logIndex, kind, task, task, null, 0, 0, 1, 0, null, null, server));
     }
 }

@@ -149,7 +149,19 @@ class DurabilityCheckTest extends CheckerFixture {
             record.addLedgerLine(
                     HOST,
                     new LedgerLine(
-                            END_MS * 1000, 1, CapacityChange.Kind.HOLD, task, task, null, 0, 1, 1, 1, null, null));
+                            END_MS * 1000,
+                            1,
+                            CapacityChange.Kind.HOLD,
+                            task,
+                            task,
+                            null,
+                            0,
+                            1,
+                            1,
+                            1,
+                            null,
+                            null,
+                            null));
         }
         assertBrokenRules(Rule.LEDGER_DIVERGENCE);
     }

@@ -336,6 +336,7 @@ public final class RecordBuilder {
                         amount.memoryMib(),
                         amount.uplinkMbps(),
                         cause,
+                        null,
                         null));
     }
 

@@ -86,7 +86,9 @@ class RunRecorderTest {
                         null,
                         new Resources(0, 0, 6),
                         MoveCause.MOVE_CAUSE_OFFLOAD,
-                        List.of()),
+                        List.of(),
+                        "detector",
+                        0),
                 0);
 
         assertThat(directory.resolve("replicas/host/2.77.jsonl")).hasContent("""
