@@ -89,7 +89,8 @@ class BlockedMoveTest extends AbstractProtocolTest {
                 ClientRequest.newBuilder()
                         .setPutTask(
                                 SubmitTask.newBuilder().setSpec(createTask(TASK).setModel("broken"))));
-        city.advanceMillis(10_000);
+        // Its next preparation is then over 10 s away.
+        city.advanceMillis(40_000);
 
         startDrain(ORIGIN);
         city.advanceMillis(10_000);
