@@ -1,5 +1,6 @@
 package io.edgebid.lab.protocol;
 
+import io.edgebid.core.model.Timing;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,6 +80,10 @@ class BlockedMoveTest extends AbstractProtocolTest {
     @Test
     void taskWhoseUpdateCannotBePreparedStillChangesItsMachine() {
         startCity();
+        // A loaded model would otherwise be prepared before it fails.
+        List.of(ORIGIN, HOST)
+                .forEach(site -> city.listNodes(site)
+                        .forEach(node -> node.getProcessModel().setPreparationStalls(() -> Timing.fromMillis(200))));
         List.of(ORIGIN, HOST)
                 .forEach(site -> city.listNodes(site)
                         .forEach(node -> node.getProcessModel()
@@ -89,14 +94,15 @@ class BlockedMoveTest extends AbstractProtocolTest {
                 ClientRequest.newBuilder()
                         .setPutTask(
                                 SubmitTask.newBuilder().setSpec(createTask(TASK).setModel("broken"))));
-        // Its next preparation is then over 10 s away.
+        // Its next preparation is then several seconds away.
         city.advanceMillis(40_000);
 
         startDrain(ORIGIN);
-        city.advanceMillis(10_000);
+        city.advanceMillis(3000);
 
-        assertThat(getDrain(ORIGIN).getRemainingTaskCount()).isZero();
+        assertThat(city.getTask(ORIGIN, TASK).getMachine()).isNotZero();
         assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+        city.advanceMillis(5000);
     }
 
     @Test
