@@ -1,6 +1,6 @@
 package io.edgebid.lab.protocol;
 
-import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.SitePolicy;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,10 +80,6 @@ class BlockedMoveTest extends AbstractProtocolTest {
     @Test
     void taskWhoseUpdateCannotBePreparedStillChangesItsMachine() {
         startCity();
-        // A loaded model would otherwise be prepared before it fails.
-        List.of(ORIGIN, HOST)
-                .forEach(site -> city.listNodes(site)
-                        .forEach(node -> node.getProcessModel().setPreparationStalls(() -> Timing.fromMillis(200))));
         List.of(ORIGIN, HOST)
                 .forEach(site -> city.listNodes(site)
                         .forEach(node -> node.getProcessModel()
@@ -168,7 +164,13 @@ class BlockedMoveTest extends AbstractProtocolTest {
 
     /** Runs three tasks on machine 0 of the origin, of which a drain moves {@link #TASK} first and alone. */
     private void startCity() {
-        city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
+        // A site that had cached a model would start its task without a preparation.
+        SitePolicy noCache = SitePolicy.NONE.withCacheFraction(0);
+        List<MachineGroup> machines = List.of(new MachineGroup(3, 4, 16_384));
+        city = CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 1000, machines).withPolicy(noCache))
+                .addSite(CitySite.of(HOST, null, 1000, machines).withPolicy(noCache))
+                .startCity();
         city.submitPinnedTask(ORIGIN, createTask(TASK).setPriority(9), 0);
         OTHER_IDS.forEach(id -> city.submitPinnedTask(ORIGIN, createTask(id), 0));
         city.advanceMillis(5000);
