@@ -1,11 +1,11 @@
 package io.edgebid.lab.protocol;
 
-import io.edgebid.core.model.SitePolicy;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.BlockedTaskView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
