@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import io.edgebid.api.ProblemType;
 import static io.edgebid.cli.Browser.MARKUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -140,9 +141,65 @@ class BrowserTest {
                 .matches("(M[^M]+){3}");
         browser.findElement("#wait-chart").sendKeys(Keys.TAB);
         assertThat(browser.getText("#answer-chart .tooltip")).contains("1 unanswered");
+        assertThat(browser.getText("#wait-chart + span")).contains("Without 1 unanswered request");
         assertThat(browser.getText("#summary")).doesNotContain("{");
         assertThat(browser.isContentTooWide("html")).isFalse();
         browser.checkNoErrorOrInjection();
+    }
+
+    @Test
+    @Tag("slow")
+    void reportListsFaultsAtTheScenariosTimes() throws Exception {
+        List<WorkloadEvent> events = List.of(
+                new WorkloadEvent.Pause(130_000.0, ORIGIN, new MachineSelector.Index(2)),
+                new WorkloadEvent.Resume(130_200.0, ORIGIN, new MachineSelector.Index(2)));
+        Scenario.of(CITY, events).write(directory.resolve("scenario"), false);
+        new CommandProcesses(directory).runCommand(0, "simulate scenario --output run");
+        browser.openPage(directory.resolve("run/report.html").toUri());
+
+        browser.waitForText("#faults", "resume");
+        assertThat(browser.getText("#faults")).contains("130 s pause", "130.2 s resume");
+    }
+
+    @Test
+    @Tag("slow")
+    void dialogsFollowANewTaskAndARejectedToken() throws Exception {
+        try (StubSite site = startDegradedSite();
+                Dashboard dashboard = site.startDashboard(0, Map.of())) {
+            browser.openPage(dashboard.getUrl().resolve("#task=later"));
+            browser.waitForText("#dialog-body", "Found no task");
+
+            TaskEvent refusal = site.addEvent("""
+                    "type": "refused", "task": "later", "reason": "no_capacity", "move": {
+                      "cause": "submission", "priority": 5, "latency_limit_ms": 12.5, "decision_ms": 1, "round_count": 0,
+                      "offers": [], "candidates": [{"site": "b", "rtt_ms": 12.71, "reason": "latency"}]}
+                    """);
+            site.setBody("/v1/tasks/later/history", new TaskHistory("later", List.of(refusal), false));
+            browser.waitForText("#dialog-body", "refused: no capacity");
+            assertThat(browser.getText("#dialog-body")).contains("limit 12.5 ms", "12.71 ms");
+
+            site.setBody("/v1/site", ProblemType.UNAUTHORIZED.createProblem("wrong token"));
+            browser.openPage(dashboard.getUrl().resolve("#site=" + StubSite.ID));
+            browser.waitForText("#dialog-body", "Cannot tell");
+            assertThat(browser.getText("#dialog-body")).contains("rejects the token");
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void disconnectedDashboardKeepsTheLabelsOfItsData() throws Exception {
+        try (StubSite site = startDegradedSite();
+                Dashboard dashboard = site.startDashboard(0, Map.of())) {
+            browser.openPage(dashboard.getUrl());
+            browser.waitForText("#sites", "quarantined");
+        }
+        browser.waitForText("#notice", "does not answer");
+
+        browser.findElement("#sites button").click();
+
+        browser.waitForText("#site-detail", StubSite.ID);
+        assertThat(browser.getText("#feed-title")).doesNotContain(StubSite.ID);
+        assertThat(browser.findElement("#period").isEnabled()).isFalse();
     }
 
     @Test

@@ -104,6 +104,7 @@ class ScenarioCommandsTest {
                 .isZero();
 
         assertThat(trace).content().contains("faults begin", "announcement {", "put_task {");
+        assertThat(List.of("report.json", "report.html")).map(run::resolve).allMatch(Files::isRegularFile);
         assertThat(runCommand("check", run.toString())).as(output::toString).isZero();
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import io.edgebid.api.Problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -71,8 +72,9 @@ final class StubSite implements AutoCloseable {
                 }
                 return;
             }
-            byte[] body = Json.toBytes(bodiesByPath.getOrDefault(path, ProblemType.TASK_NOT_FOUND.createProblem(path)));
-            exchange.sendResponseHeaders(bodiesByPath.containsKey(path) ? 200 : 404, body.length);
+            Object value = bodiesByPath.getOrDefault(path, ProblemType.TASK_NOT_FOUND.createProblem(path));
+            byte[] body = Json.toBytes(value);
+            exchange.sendResponseHeaders(value instanceof Problem problem ? problem.status() : 200, body.length);
             exchange.getResponseBody().write(body);
         }
     }

@@ -1,5 +1,8 @@
 package io.edgebid.cli.lab;
 
+import io.edgebid.lab.report.HtmlReport;
+import io.edgebid.lab.report.Reporter;
+import io.edgebid.lab.report.Report;
 import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.bench.OutputDirectory;
@@ -168,10 +171,15 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void simulateSeed(long randomSeed) throws IOException {
         RandomRun run = runSimulation(trace -> RandomRun.simulateSeed(randomSeed, trace));
-        if (outputDirectory != null && run.record() != null) {
-            new RunDirectory(outputDirectory).writeRecord(run.record());
-        }
         printRun(run);
+        if (outputDirectory != null && run.record() != null) {
+            RunDirectory directory = new RunDirectory(outputDirectory);
+            directory.writeRecord(run.record());
+            // The record lacks some of the seed's faults, so only the run knows which violations they explain.
+            Report report = Reporter.writeReport(
+                    run.record(), directory, violation -> run.failures().contains(violation.toString()));
+            outputOptions.printProgress("Charts and map: " + HtmlReport.writeReport(run.record(), report, outputDirectory));
+        }
     }
 
     private void printRun(RandomRun run) {

@@ -1,5 +1,6 @@
 package io.edgebid.dashboard.monitor;
 
+import io.edgebid.api.ProblemType;
 import io.edgebid.client.SiteClient;
 import io.edgebid.dashboard.view.CityView;
 import io.edgebid.dashboard.view.SiteDetail;
@@ -56,7 +57,8 @@ public final class CityMonitor implements AutoCloseable {
         try {
             return site.getDetail().join();
         } catch (CompletionException e) {
-            throw new IOException("site " + siteId + " does not answer", e);
+            boolean rejected = SiteMonitor.isProblem(e.getCause(), ProblemType.UNAUTHORIZED);
+            throw new IOException("site " + siteId + (rejected ? " rejects the token" : " does not answer"), e);
         }
     }
 

@@ -177,7 +177,7 @@ final class SiteMonitor implements AutoCloseable {
         }
     }
 
-    private static boolean isProblem(@Nullable Throwable failure, ProblemType type) {
+    static boolean isProblem(@Nullable Throwable failure, ProblemType type) {
         return failure instanceof ApiException e && e.getProblem().type().equals(type.getUri());
     }
 

@@ -6,7 +6,7 @@ import { describeRefusal } from "./codes.js";
 import { disableDemoControls, refreshDemoControls } from "./demo-controls.js";
 import { followFragment } from "./dialog.js";
 import { createId, getElement, setAttributes, updateChildren } from "./dom.js";
-import { getFeedQuery, showFeed, showNewestPage } from "./feed.js";
+import { getFeedQuery, getFeedSelection, showFeed, showNewestPage } from "./feed.js";
 import { formatClockTime, formatPercent, formatZonedTime } from "./format.js";
 import { formatTaskUrl } from "./links.js";
 import { CityMap } from "./map.js";
@@ -26,6 +26,17 @@ let city = null;
 /** @type {string | null} */
 let selectedId = null;
 let canRetry = true;
+/** They select what the server sends, so they serve as its labels. */
+const queryControls = ["period", "cause-filter", "refusals-only"].map(
+  (id) => /** @type {HTMLInputElement} */ (getElement(id)),
+);
+const readSelection = () => ({
+  siteId: selectedId,
+  feed: getFeedSelection(),
+  controlStates: queryControls.map(({ value, checked }) => ({ value, checked })),
+});
+/** The selection for which the city was fetched. */
+let shownSelection = readSelection();
 
 /** @param {string | null} siteId */
 function selectSite(siteId) {
@@ -59,7 +70,7 @@ function showCity() {
   showOverview(sites, city.feed);
   showSiteList(sites, siteFilter.value, selectedId, selectSite);
   showSiteDetail(sites.find((site) => site.location.id === selectedId));
-  showFeed(city.feed, selectedId);
+  showFeed(city.feed, shownSelection.siteId, shownSelection.feed);
   refreshDemoControls(sites, selectedId, selectSite);
   updateChildren(getElement("clock"), formatZonedTime(city.time_ms));
   map.showSites(sites.map(createMapSite), selectedId);
@@ -67,6 +78,10 @@ function showCity() {
 
 /** @type {(isConnected: boolean, notice: string) => void} */
 const showConnection = (isConnected, notice) => {
+  queryControls.forEach((control, index) => {
+    control.disabled = !isConnected;
+    if (!isConnected) Object.assign(control, shownSelection.controlStates[index]);
+  });
   document.body.classList.toggle("disconnected", !isConnected);
   setAttributes(getElement("connection"), { class: `pill ${isConnected ? "good" : "critical"}` });
   updateChildren(getElement("connection"), isConnected ? "● Live" : "✕ Disconnected");
@@ -75,6 +90,7 @@ const showConnection = (isConnected, notice) => {
 };
 
 async function refreshCity() {
+  const selection = readSelection();
   try {
     city = await fetchCity({
       period_s: period.value,
@@ -88,6 +104,7 @@ async function refreshCity() {
     disableDemoControls();
     return showConnection(false, `${describeError(error)}${age} Placement does not depend on the dashboard.`);
   }
+  shownSelection = selection;
   showCity();
   showConnection(
     true,

@@ -18,6 +18,9 @@ let pageEnds = [];
 
 export const showNewestPage = () => (pageEnds = []);
 
+/** Returns what the labels of a fetched feed must say, whatever the user selects meanwhile. */
+export const getFeedSelection = () => ({ pageEnds, isFiltered: refusalsOnly.checked || causeFilter.value !== "" });
+
 export const getFeedQuery = () => ({
   cause: causeFilter.value.split(",").filter(Boolean),
   refusals_only: refusalsOnly.checked,
@@ -51,8 +54,9 @@ function createEntryCells(entry) {
   ];
 }
 
-/** @type {(feed: Feed, siteId: string | null) => void} */
-export const showFeed = ({ entries, older_count: olderCount }, siteId) => {
+/** @type {(feed: Feed, siteId: string | null, selection: ReturnType<typeof getFeedSelection>) => void} */
+export const showFeed = ({ entries, older_count: olderCount }, siteId, selection) => {
+  const newerPageEnds = selection.pageEnds;
   const rows = entries.map((entry) => ({
     key: String(entry.position.sequence),
     activate: () => (location.hash = formatTaskUrl(entry.task, entry.origin)),
@@ -63,13 +67,12 @@ export const showFeed = ({ entries, older_count: olderCount }, siteId) => {
     "Moves and refusals",
     ...(siteId === null ? [] : [" of ", createId(siteId)]),
   );
-  const isFiltered = refusalsOnly.checked || causeFilter.value || siteId !== null || pageEnds.length > 0;
+  const isFiltered = selection.isFiltered || siteId !== null || newerPageEnds.length > 0;
   list.showRows(rows, isFiltered ? "Nothing matches the filters" : "No task has moved or been refused yet");
-  getElement("feed-pages").hidden = pageEnds.length + olderCount === 0;
-  updateChildren(getElement("feed-page"), `Page ${pageEnds.length + 1}, ${formatCount(olderCount)} older`);
-  newer.disabled = pageEnds.length === 0;
+  getElement("feed-pages").hidden = newerPageEnds.length + olderCount === 0;
+  updateChildren(getElement("feed-page"), `Page ${newerPageEnds.length + 1}, ${formatCount(olderCount)} older`);
+  newer.disabled = newerPageEnds.length === 0;
   older.disabled = olderCount === 0;
-  const newerPageEnds = pageEnds;
   older.onclick = () => (pageEnds = [...newerPageEnds, entries[entries.length - 1].position]);
 };
 

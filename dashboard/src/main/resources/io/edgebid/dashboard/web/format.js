@@ -2,6 +2,7 @@
 
 const COUNT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const DECIMAL_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const EXACT_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 3 });
 const CLOCK_FORMAT = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" });
 const ZONED_FORMAT = new Intl.DateTimeFormat("en", { timeStyle: "long", hourCycle: "h23" });
 
@@ -25,6 +26,12 @@ export function formatDuration(durationMs) {
   if (durationMs < 120_000) return `${formatDecimal(durationMs / 1000)} s`;
   return `${formatDecimal(durationMs / 60_000)} min`;
 }
+
+/** @param {number} latencyMs a round trip or its limit, which rounding could make look equal */
+export const formatLatency = (latencyMs) => `${EXACT_FORMAT.format(latencyMs)} ms`;
+
+/** @param {number} timeMs as a scenario's at_ms */
+export const formatScenarioTime = (timeMs) => `${EXACT_FORMAT.format(timeMs / 1000)} s`;
 
 /** @param {number} timeMs Unix time */
 export const formatClockTime = (timeMs) => CLOCK_FORMAT.format(timeMs);

@@ -2,7 +2,7 @@
 
 import { describeDecline, describeShortage } from "./codes.js";
 import { createHtml, createId, createSpan, createTable } from "./dom.js";
-import { formatDecimal, formatDuration, formatPercent } from "./format.js";
+import { formatDecimal, formatDuration, formatLatency, formatPercent } from "./format.js";
 
 /** @type {Record<Offer["result"], [Tone, string]>} */
 const RESULTS = {
@@ -29,7 +29,7 @@ function createOfferTable({ offers, decision_ms: decisionMs }) {
       return [
         offer.round === sorted[index - 1]?.round ? "" : String(offer.round),
         createId(offer.site),
-        formatDuration(offer.rtt_ms),
+        formatLatency(offer.rtt_ms),
         createSpan(`pill ${tone}`, label),
         offer.reason
           ? describeDecline(offer.reason)
@@ -52,7 +52,7 @@ const createCandidateTable = (candidates) =>
     ["Nearest sites", "Round trip", "Why not"],
     candidates.map(({ site, rtt_ms: rttMs, reason, shortages = [] }) => [
       createId(site),
-      rttMs === undefined ? "–" : formatDuration(rttMs),
+      rttMs === undefined ? "–" : formatLatency(rttMs),
       createSpan(
         "",
         describeDecline(reason),

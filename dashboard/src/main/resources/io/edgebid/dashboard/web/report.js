@@ -10,7 +10,7 @@ import {
 } from "./charts.js";
 import { describeCause, describeDecline, describeRefusal } from "./codes.js";
 import { createFigure, createHtml, createId, createSpan, createTable, getElement } from "./dom.js";
-import { formatCode, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
+import { formatCode, formatCount, formatLatency, formatPercent, formatQuantity, formatScenarioTime } from "./format.js";
 import { CityMap } from "./map.js";
 
 /** @type {Run} */
@@ -47,7 +47,7 @@ function showVerdict() {
 function describeFault({ event, machines }) {
   const { op, site, machine, disk, sites, others, one_way: isOneWay, from, to, rtt_ms: rttMs = 0 } = event;
   if (op === "heal") return "heal the network";
-  if (op === "set_link") return `set the round trip between ${from} and ${to} to ${formatDuration(rttMs)}`;
+  if (op === "set_link") return `set the round trip between ${from} and ${to} to ${formatLatency(rttMs)}`;
   if (sites)
     return `partition ${sites.join(", ")} from ${others?.join(", ") ?? "the other sites"}${isOneWay ? ", one way" : ""}`;
   return `${op} machine ${machines?.join(", ") || machine} of ${site}${disk ? `, disk ${disk}` : ""}`;
@@ -63,7 +63,7 @@ function showFaults() {
   showTable(
     "faults",
     ["Time", "Fault"],
-    run.faults.map((fault) => [formatDuration(fault.time_ms), describeFault(fault)]),
+    run.faults.map((fault) => [formatScenarioTime(fault.time_ms), describeFault(fault)]),
   );
   showTable(
     "unanswered",
@@ -71,7 +71,7 @@ function showFaults() {
     run.unanswered.map(({ site, excused, count, first_ms: firstMs, last_ms: lastMs }) => [
       createId(site),
       formatCount(count),
-      `${formatDuration(firstMs)} to ${formatDuration(lastMs)}`,
+      `${formatScenarioTime(firstMs)} to ${formatScenarioTime(lastMs)}`,
       excused ? "Excused: a majority of the site's voters was down or cut off" : "Violation: the site had a quorum",
     ]),
   );
@@ -100,6 +100,10 @@ function showFigures() {
     createDurationFigure("Time to ready", run.time_to_ready_ms),
     createFigure("Moves", formatCount(moveCount), "of running tasks between sites"),
   );
+  if (unknownCount > 0) {
+    const note = `Without ${formatQuantity(unknownCount, "unanswered request")}. The wait's percentiles above count those that ended as unknown.`;
+    for (const id of ["wait-chart", "wait-distribution"]) getElement(id).after(createSpan("muted", note));
+  }
   // The lines indented by two spaces repeat the violations.
   getElement("summary").append(createHtml("pre", {}, run.summary.replaceAll(/\n {2}\S.*/g, "")));
   drawCountBars(getElement("refusals"), run.activity.refusals_by_reason, "No refusals", describeRefusal);
@@ -134,8 +138,8 @@ function showMap() {
 function drawCharts() {
   const marks = run.faults.map((fault) => ({ timeMs: fault.time_ms, label: describeFault(fault) }));
   drawWaitDistribution(getElement("wait-distribution"), run.activity);
-  drawWaitChart(getElement("wait-chart"), run.activity, formatDuration, marks);
-  drawAnswerChart(getElement("answer-chart"), run.activity, formatDuration, marks, run.unanswered_counts);
+  drawWaitChart(getElement("wait-chart"), run.activity, formatScenarioTime, marks);
+  drawAnswerChart(getElement("answer-chart"), run.activity, formatScenarioTime, marks, run.unanswered_counts);
 }
 
 document.title = `${run.name ?? "Run"} · edgebid report`;

@@ -3,7 +3,7 @@
 import { searchTask } from "./api.js";
 import { describeCause, describeRefusal } from "./codes.js";
 import { createDefinitionList, createHtml, createId, createSpan, createTable } from "./dom.js";
-import { formatCode, formatCount, formatDuration, formatQuantity, formatZonedTime } from "./format.js";
+import { formatCode, formatCount, formatDuration, formatLatency, formatQuantity, formatZonedTime } from "./format.js";
 import { createTaskLink } from "./links.js";
 import { createNegotiation } from "./negotiation.js";
 
@@ -27,18 +27,22 @@ const PHASE_DESCRIPTIONS = {
   preparing: "preparing: it keeps running while its destination loads the model",
   cutover: "cutover: it is stopping at its source",
 };
+/** Asking every site each second would load a large city. */
+const CITY_SEARCH_DELAY_MS = 4000;
 const FORCED_DESCRIPTION = "forced by the deadline before its destination was prepared";
+
+/** @param {TaskStatus} status */
+const hasEnded = (status) => ["completed", "cancelled"].includes(status.state);
 
 /** @param {TaskStatus} status */
 function listHealthFacts(status) {
   const { host_unreachable_since: unreachableSince, delay, move, not_ready_reason: notReadyReason } = status;
-  const hasEnded = ["completed", "cancelled"].includes(status.state);
   const usualReason =
     status.state === "running" ? "it is loading its model and state, which needs no action" : `it is ${status.state}`;
   const readiness = status.ready ? "yes" : `no: ${notReadyReason ?? usualReason}`;
   /** @type {[string, string | null][]} */
   const facts = [
-    ["Ready", hasEnded ? null : readiness],
+    ["Ready", hasEnded(status) ? null : readiness],
     ["Host", unreachableSince && `unreachable since ${formatZonedTime(Date.parse(unreachableSince))}`],
     ["Delay", delay && `${status.delayed_move} not yet started (${delay})`],
     ["Move", move && `to ${move.site}, machine ${move.machine} (${describeCause(move.cause)})`],
@@ -100,7 +104,7 @@ function createEventItem({
   forced,
 }) {
   const details = [
-    move && `${describeCause(move.cause)} · limit ${formatDuration(move.latency_limit_ms)}`,
+    move && `${describeCause(move.cause)} · limit ${formatLatency(move.latency_limit_ms)}`,
     move && (move.round_count ? formatQuantity(move.round_count, "round") : "no negotiation"),
     machine !== undefined && `machine ${machine}`,
     waitMs !== undefined && `waited ${formatDuration(waitMs)}`,
@@ -145,7 +149,7 @@ function createSearchResult({ tasks, failed_sites: failedSites, partial_matches:
       createHtml(
         "p",
         { class: "banner warning" },
-        `${formatQuantity(failedSites.length, "site")} did not answer:`,
+        `${formatQuantity(failedSites.length, "site")} did not answer, or rejected the token:`,
         ...names,
       ),
     );
@@ -168,7 +172,7 @@ function createSearchResult({ tasks, failed_sites: failedSites, partial_matches:
 }
 
 /**
- * Returns a function that loads the content. After the first time it asks only the sites that may have the task.
+ * Returns a function that loads the content. While the task exists, it asks only the sites that may have it.
  * @param {string} taskId
  * @param {string[]} origins empty to ask every site
  */
@@ -176,8 +180,15 @@ export function createTaskLoader(taskId, origins) {
   /** @type {TaskSearch | null} */
   let search = null;
   return async () => {
-    if (!search || origins.length > 0) search = await searchTask(taskId, origins);
-    if (origins.length !== 1) origins = [...search.tasks.map((task) => task.origin), ...search.failed_sites];
+    let askedSites = origins;
+    if (search && origins.length === 0) {
+      if (search.tasks.some(({ status }) => status && !hasEnded(status))) {
+        askedSites = [...search.tasks.map((task) => task.origin), ...search.failed_sites];
+      } else {
+        await new Promise((resolve) => setTimeout(resolve, CITY_SEARCH_DELAY_MS));
+      }
+    }
+    search = await searchTask(taskId, askedSites);
     return createSearchResult(search);
   };
 }

@@ -142,6 +142,20 @@ class EventAggregatorTest {
     }
 
     @Test
+    void countsNoRetryOfAnAbortedMoveAsARequest() {
+        delay = "preparing";
+        recordPlacement("a", "task", "offload", "b");
+        recordEvent("a", EventType.PREPARATION_ABORTED, "task", "b", null, null, null);
+        recordRefusal("a", "task", "offload");
+        recordPlacement("a", "task", "offload", "c");
+        assertThat(createFeed(ALL).activity().total()).isEqualTo(new Statistics(1, 0, 8, 8, 8));
+
+        recordEvent("a", EventType.HANDED_OVER, "task", "c", null, null, null);
+        recordPlacement("a", "task", "offload", "b");
+        assertThat(createFeed(ALL).activity().total().placedCount()).isEqualTo(2);
+    }
+
+    @Test
     void moveOfATaskThatWasNotReadyHasNoServiceGap() {
         fromSite = "a";
         recordStart("a", "task", null);

@@ -100,7 +100,7 @@ public final class RecordAssembler {
 
     private static List<HistoryLine> addHostFaults(DriverRun run, Path faultsFile) {
         Directory directory = run.createDirectory();
-        long startUs = findStartUs(run);
+        long startUs = HistoryLine.findTimeOriginUs(run.history()).orElse(run.summary().endUs() - Scenario.SETTLING_TIME_US);
         List<HistoryLine> history = new ArrayList<>(run.history());
         JsonFiles.forEachLine(
                 faultsFile,
@@ -110,16 +110,5 @@ public final class RecordAssembler {
         // Stable, so a shed's offload lines stay directly after it.
         history.sort(Comparator.comparingLong(HistoryLine::scheduledUs));
         return history;
-    }
-
-    /** Returns the time from which {@code at_ms} counts. */
-    private static long findStartUs(DriverRun run) {
-        for (HistoryLine line : run.history()) {
-            Double atMs = line.event().atMs();
-            if (atMs != null) {
-                return line.scheduledUs() - Math.round(atMs * 1000);
-            }
-        }
-        return run.summary().endUs() - Scenario.SETTLING_TIME_US;
     }
 }

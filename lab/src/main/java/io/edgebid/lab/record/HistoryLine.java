@@ -1,5 +1,7 @@
 package io.edgebid.lab.record;
 
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -99,6 +101,14 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
         public boolean isRefused() {
             return answeredUs != null && outcome == RequestOutcome.REFUSED;
         }
+    }
+
+    /** Returns the time from which {@code at_ms} counts. */
+    public static OptionalLong findTimeOriginUs(List<HistoryLine> history) {
+        return history.stream()
+                .flatMapToLong(line -> Stream.ofNullable(line.event().atMs())
+                        .mapToLong(atMs -> line.scheduledUs() - Math.round(atMs * 1000)))
+                .min();
     }
 
     /**

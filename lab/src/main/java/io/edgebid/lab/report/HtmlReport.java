@@ -92,7 +92,7 @@ public final class HtmlReport {
     static Run describeRun(RunRecord record, Report report) {
         RunIndex index = new RunIndex(record);
         List<PlacementRequest> requests = PlacementRequest.listRequests(index);
-        long startUs = record.findStartUs().orElse(index.getEndUs());
+        long startUs = HistoryLine.findTimeOriginUs(record.history()).orElse(index.getEndUs());
         List<FaultMark> faults = listFaults(record, startUs);
         Activity activity = summarizeRequests(
                 requests, startUs, faults.isEmpty() ? 0 : faults.getLast().timeMs());

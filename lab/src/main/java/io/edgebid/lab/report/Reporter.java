@@ -1,5 +1,7 @@
 package io.edgebid.lab.report;
 
+import io.edgebid.lab.check.Violation;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -46,16 +48,21 @@ public final class Reporter {
 
     /** Creates the report and saves it in {@code directory}. */
     public static Report writeReport(RunRecord record, RunDirectory directory) {
-        Report report = createReport(record);
+        return writeReport(record, directory, _ -> true);
+    }
+
+    /** Leaves out the violations that {@code violationFilter} rejects. */
+    public static Report writeReport(RunRecord record, RunDirectory directory, Predicate<Violation> violationFilter) {
+        Report report = new Reporter(record).assembleReport(violationFilter);
         JsonFiles.write(directory.getReportFile(), report);
         return report;
     }
 
     public static Report createReport(RunRecord record) {
-        return new Reporter(record).assembleReport();
+        return new Reporter(record).assembleReport(_ -> true);
     }
 
-    private Report assembleReport() {
+    private Report assembleReport(Predicate<Violation> violationFilter) {
         RunRecord record = run.getRecord();
         int placedCount = (int) streamAnswers().filter(Answer::isPlaced).count();
         int refusedCount = (int) streamAnswers().filter(Answer::isRefused).count();
@@ -117,7 +124,7 @@ public final class Reporter {
                 InherentLimits.countCases(run, requests, downtimes),
                 record.metadata().processCount(),
                 run.getClockErrorUs(),
-                Checker.findViolations(run));
+                Checker.findViolations(run).stream().filter(violationFilter).toList());
     }
 
     private Stream<Answer> streamAnswers() {
