@@ -1,23 +1,24 @@
 # `apply` retried with new keys, and a silent site delayed all others
 
-Found by a model that read the clients' code.
+Found by a model that read the clients' code, and one that tested them from outside.
 
 ## Symptom
 
-After an unknown outcome, `apply` repeated a `PUT` or a cancel with a new idempotency key. A short task that had completed meanwhile would run again, and a
-cancel could end a later task. Each change of a site that fell silent held one of the 128 shared permits for 6 attempts of 2 s: 31 minutes for 20,000 changes, by calculation.
+A site was killed during `apply --prune` of 1,500 renamed cameras. A healthy site's three replacements started 135 s after their cancels.
+By reading: after an unknown outcome, `apply` repeated a request with a new idempotency key, so a short task could run twice, and a cancel could end a later task.
 
 ## Cause
 
-The retry loop took each request for idempotent by itself, and kept no state for a site.
+Every site finished its cancels before any site created a task, and each change of a silent site held one of 128 shared permits for 6 attempts of 2 s. The retry loop took each request for idempotent by itself.
 
 ## Fix
 
-`SiteCaller` keeps the key until the site has answered it, and fails a site's remaining requests unsent after 30 s without any answer.
+`SiteCaller` keeps a key until the site has answered it. Requests to a silent site use permits of their own, and fail unsent after 30 s without any answer.
+A step waits only for the sites that have answered everything. Fully separate sites were rejected: one site's cancels free capacity for another's new tasks.
 
 ## Test
 
-`SiteCallerTest`. Neither was reproduced on real processes.
+`SiteCallerTest` and `SilentSiteTest`.
 
 ## Cost
 

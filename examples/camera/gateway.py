@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "common"))
 
 from json_streams import HttpError, write_message
 from site_api import SiteApi, add_site_options
-from task_follower import TaskEndedError, follow_task
+from task_follower import TaskEndedError, TaskKindError, follow_task
 
 # The detector's input. Each frame stands alone, so a new execution need not wait for a key frame.
 WIDTH, HEIGHT = 160, 90
@@ -59,7 +59,8 @@ async def run_gateway(arguments):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit)
     camera = Camera()
     site = SiteApi(arguments.dir, arguments.site)
-    await asyncio.gather(camera.decode_video(arguments.source), follow_task(site, arguments.task, camera.send_frames))
+    sender = follow_task(site, arguments.task, camera.send_frames, "camera")
+    await asyncio.gather(camera.decode_video(arguments.source), sender)
 
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -68,5 +69,5 @@ parser.add_argument("task", help="the id of the camera's task")
 parser.add_argument("source", help="a live stream such as rtsp://camera-7/, or a file to play in a loop")
 try:
     asyncio.run(run_gateway(parser.parse_args()))
-except (TaskEndedError, HttpError) as error:
+except (TaskEndedError, TaskKindError, HttpError) as error:
     sys.exit(str(error))

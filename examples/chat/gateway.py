@@ -7,6 +7,7 @@ The client's connection stays open while the session moves: the gateway asks eac
 import argparse
 import asyncio
 import contextlib
+import socket
 import sys
 import threading
 import uuid
@@ -18,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "common"))
 
 from json_streams import HttpError, read_message, write_message
 from site_api import SiteApi, add_site_options
-from task_follower import TaskEndedError, follow_task
+from task_follower import TaskEndedError, TaskKindError, follow_task
 
 MAX_MESSAGE_BYTES = 512 << 10
 DEFAULT_MAX_TOKENS = 100
@@ -102,14 +103,28 @@ class TurnHandler(BaseHTTPRequestHandler):
         return task_id, {"id": uuid.uuid4().hex, "message": message, "max_tokens": max_tokens, "reply": []}
 
     async def follow_session(self, task_id):
+        asyncio.get_running_loop().add_reader(self.connection, self.cancel_if_disconnected, asyncio.current_task())
         try:
-            await asyncio.wait_for(follow_task(site, task_id, self.relay_reply), TURN_TIMEOUT_S)
+            await asyncio.wait_for(follow_task(site, task_id, self.relay_reply, "chat"), TURN_TIMEOUT_S)
+        except asyncio.CancelledError:
+            self.headers_sent = True  # Nobody would read them.
+            raise TurnError(499, "the client has disconnected") from None
+        except TaskKindError as error:
+            raise TurnError(400, str(error)) from error
         except asyncio.TimeoutError:
             raise TurnError(504, f"the reply took more than {TURN_TIMEOUT_S} s") from None
         except TaskEndedError as error:
             raise TurnError(410, str(error)) from error
         except HttpError as error:
             raise TurnError(404 if error.status == 404 else 502, str(error)) from error
+
+    def cancel_if_disconnected(self, turn_task):
+        """A turn that waits for its session writes nothing, and so would not notice."""
+        asyncio.get_running_loop().remove_reader(self.connection)
+        with contextlib.suppress(OSError):
+            if self.connection.recv(1, socket.MSG_PEEK):
+                return  # The client's next request.
+        turn_task.cancel()
 
     async def relay_reply(self, reader, writer):
         await write_message(writer, self.turn)

@@ -19,19 +19,24 @@ class TaskEndedError(Exception):
     pass
 
 
+class TaskKindError(Exception):
+    pass
+
+
 class Execution(NamedTuple):
     fencing_token: int
     site: str
     endpoint: str
 
 
-async def follow_task(site, task_id, use_connection):
+async def follow_task(site, task_id, use_connection, kind=None):
     """Calls use_connection(reader, writer) for each new connection to the task, until one call returns.
 
     A call is cancelled when a later execution has started, or the endpoint has changed. It should raise OSError or EOFError if its connection fails.
-    Raises TaskEndedError, or HttpError if the site rejects the token or does not know the task.
+    Raises TaskEndedError, TaskKindError if the task is not of this kind and so speaks another protocol,
+    or HttpError if the site rejects the token or does not know the task.
     """
-    executions = watch_executions(site, task_id)
+    executions = watch_executions(site, task_id, kind)
     execution = await anext(executions)
     while True:
         print(f"{task_id} runs at {execution.site}, with fencing token {execution.fencing_token}", file=sys.stderr)
@@ -66,10 +71,12 @@ async def open_connection(execution):
     return await asyncio.open_connection(address.hostname, address.port)
 
 
-async def watch_executions(site, task_id):
+async def watch_executions(site, task_id, kind=None):
     """Yields each execution of the task that has a higher fencing token than the last, or has reported another endpoint."""
     latest = Execution(0, "", "")
     async for update in watch_updates(site, task_id):
+        if kind and update.get("kind", kind) != kind:
+            raise TaskKindError(f"the kind of task {task_id} must be {kind}, got {update['kind']}")
         if update.get("state", update.get("type")) in ENDED_STATES:
             raise TaskEndedError(f"task {task_id} has ended")
         if update.get("endpoint") and update["fencing_token"] >= latest.fencing_token:
@@ -90,11 +97,11 @@ async def watch_updates(site, task_id):
                     event = json.loads(line)
                     query["after"] = event["cursor"]
                     status_due = status_due or event["type"] == "gap"
-                    yield event
                     if status_due:
                         # Read only now that the stream is open, so that no change falls between the two.
                         yield await site.call_node(node_url, "GET", "/v1/tasks/" + quote(task_id, safe=""))
                         status_due = False
+                    yield event
         except (OSError, json.JSONDecodeError) as error:
             if not is_retryable(error):
                 raise

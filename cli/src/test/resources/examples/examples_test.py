@@ -77,6 +77,25 @@ class ExampleTest(unittest.TestCase):
             connection.sendall(f'["a", "t", 1]\n{json.dumps(turn)}\n'.encode())
             return [json.loads(line) for line in answers][1:]
 
+    def send_to_gateway(self):
+        gateway = self.start_script("chat/gateway.py", "--dir", ".", "--site", "a", "--port", 0)
+        client = http.client.HTTPConnection("127.0.0.1", int(gateway.stdout.readline().split()[-1]), timeout=TIMEOUT_S)
+        self.addCleanup(client.close)
+        client.request("POST", "/t", b"hello")
+        return client
+
+    def test_gateway_rejects_a_camera(self):
+        self.start_node([{"kind": "camera", "state": "pending"}])
+
+        self.assertEqual(self.send_to_gateway().getresponse().status, 400)
+
+    def test_gateway_ends_a_waiting_turn_whose_client_has_gone(self):
+        self.start_node([{"kind": "chat", "state": "pending"}])
+        connection = self.send_to_gateway().sock
+        connection.shutdown(socket.SHUT_WR)
+
+        self.assertEqual(connection.recv(1), b"")
+
     def test_history_has_each_token_and_a_move_keeps_the_reply(self):
         chunks = self.send_turn("hello")[:-1]
         tokens = [token for chunk in chunks for token in chunk["tokens"]]
@@ -99,10 +118,7 @@ class ExampleTest(unittest.TestCase):
 
         task_port = self.start_server(socketserver.TCPServer(("127.0.0.1", 0), Handler))
         self.start_node([{"fencing_token": 1, "site": "a", "endpoint": f"127.0.0.1:{task_port}"}])
-        gateway = self.start_script("chat/gateway.py", "--dir", ".", "--site", "a", "--port", 0)
-        client = http.client.HTTPConnection("127.0.0.1", int(gateway.stdout.readline().split()[-1]), timeout=TIMEOUT_S)
-        self.addCleanup(client.close)
-        client.request("POST", "/t", b"hello")
+        client = self.send_to_gateway()
 
         self.assertRaises(http.client.IncompleteRead, client.getresponse().read)
         self.assertEqual(len(turns), 4)

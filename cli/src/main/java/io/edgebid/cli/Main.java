@@ -26,6 +26,7 @@ import io.edgebid.cli.site.SiteCommand;
 import io.edgebid.cli.site.StatusCommand;
 import io.edgebid.cli.site.SubmitCommand;
 import io.edgebid.cli.site.UndrainCommand;
+import java.math.BigDecimal;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -111,6 +112,8 @@ public final class Main {
         commandLine.getCommandSpec().usageMessage().footer(FOOTER);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Double.class, Main::parseDecimal)
+                .registerConverter(double.class, Main::parseDecimal)
                 // A task id may start with @.
                 .setExpandAtFiles(false)
                 .setExecutionStrategy(Main::executeCommand)
@@ -131,6 +134,15 @@ public final class Main {
             }
         }
         return new CommandLine.RunLast().execute(parsed);
+    }
+
+    /** Double.valueOf would read 7d, meant as days, as 7. */
+    private static Double parseDecimal(String text) {
+        try {
+            return new BigDecimal(text.strip()).doubleValue();
+        } catch (NumberFormatException _) {
+            throw new CommandLine.TypeConversionException("'" + text + "' is not a number without a unit");
+        }
     }
 
     static final class ManifestVersion implements IVersionProvider {

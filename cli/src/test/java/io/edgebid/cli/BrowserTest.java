@@ -1,6 +1,5 @@
 package io.edgebid.cli;
 
-import io.edgebid.api.ProblemType;
 import static io.edgebid.cli.Browser.MARKUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.edgebid.api.ClientConfig;
 import io.edgebid.api.GuestListing;
 import io.edgebid.api.MachineListing;
 import io.edgebid.api.Outcome;
+import io.edgebid.api.ProblemType;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskHistory;
 import io.edgebid.api.TaskListing;

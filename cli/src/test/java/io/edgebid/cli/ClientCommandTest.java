@@ -321,6 +321,7 @@ class ClientCommandTest implements NodeService {
         "status --dir DIR/missing, missing",
         "status --url https://ADDRESS  --token-file DIR/token, needs --site and --authority-file",
         "status gate --tasks --dir DIR --site a, at most one",
+        "offload gate --max-preparation-s 7d --dir DIR --site a, not a number without a unit",
         "shed 0 --dir DIR --site a, task_count",
         "shed many --dir DIR --site a, edgebid shed --help",
         SUBMIT + " --priority 10, priority"

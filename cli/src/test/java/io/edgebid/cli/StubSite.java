@@ -1,11 +1,11 @@
 package io.edgebid.cli;
 
-import io.edgebid.api.Problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.ClientConfig;
+import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.json.Json;

@@ -57,6 +57,13 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
                     + ", where every site would start empty: pass --force, then move each machine's data while its"
                     + " node is stopped");
         }
+        String oldUser = before.inventory().listMembers().getFirst().getUser();
+        String newUser = after.listMembers().getFirst().getUser();
+        if (!oldUser.equals(newUser)) {
+            throw new IllegalArgumentException("user has changed from " + oldUser + " to " + newUser
+                    + ", so no node could restart after the copy: pass --force, then copy each machine's files while its"
+                    + " node is stopped");
+        }
         Set<String> revoked = listRevoked();
         Set<String> siteIds =
                 after.sites().stream().map(Inventory.SiteEntry::id).collect(toSet());

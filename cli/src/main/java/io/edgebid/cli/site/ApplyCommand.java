@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -196,15 +197,31 @@ public final class ApplyCommand extends ClientCommand {
         }
     }
 
-    /** Cancels first, which frees capacity, and creates before it updates, since an update needs room only briefly. */
-    private static List<FleetChange> makeChanges(List<FleetChange> changes, Map<String, SiteReconciler> sites) {
-        List<FleetChange> results = new ArrayList<>();
+    /**
+     * Cancels first, which frees capacity, and creates before it updates, since an update needs room only briefly. Sites
+     * host each other's tasks, so each step waits for all of them, except those that have fallen silent.
+     */
+    static List<FleetChange> makeChanges(List<FleetChange> changes, Map<String, SiteReconciler> sites) {
+        Map<String, List<FleetChange>> changesBySite =
+                changes.stream().collect(Collectors.groupingBy(FleetChange::site));
+        Map<String, CompletableFuture<List<FleetChange>>> latestSteps = new HashMap<>();
+        List<CompletableFuture<List<FleetChange>>> steps = new ArrayList<>();
         for (Action action : List.of(Action.CANCEL, Action.CREATE, Action.UPDATE)) {
-            results.addAll(mapConcurrently(
-                    changes.stream().filter(change -> change.action() == action).toList(),
-                    change -> Objects.requireNonNull(sites.get(change.site())).makeChange(change)));
+            List<CompletableFuture<?>> barriers = new ArrayList<>();
+            sites.forEach((id, site) -> {
+                List<FleetChange> due = changesBySite.getOrDefault(id, List.of()).stream()
+                        .filter(change -> change.action() == action)
+                        .toList();
+                CompletableFuture<List<FleetChange>> step = latestSteps
+                        .getOrDefault(id, CompletableFuture.completedFuture(List.of()))
+                        .thenApplyAsync(_ -> mapConcurrently(due, site::makeChange), Thread::startVirtualThread);
+                latestSteps.put(id, step);
+                steps.add(step);
+                barriers.add(CompletableFuture.anyOf(step, site.caller().getFirstSilence()));
+            });
+            barriers.forEach(CompletableFuture::join);
         }
-        return results;
+        return steps.stream().flatMap(step -> step.join().stream()).toList();
     }
 
     private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {

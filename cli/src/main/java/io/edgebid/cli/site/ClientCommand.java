@@ -5,6 +5,7 @@ import io.edgebid.api.ExitCodes;
 import io.edgebid.api.json.Json;
 import io.edgebid.cli.output.ErrorReporter;
 import io.edgebid.cli.output.OutputOptions;
+import io.edgebid.cli.output.TerminalText;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import java.io.IOException;
@@ -58,6 +59,14 @@ public abstract class ClientCommand implements Callable<Integer> {
                     "the request was not sent: "
                             + Objects.requireNonNull(e.getCause()).getMessage(),
                     e);
+        }
+        String expectedSite = siteOptions.findUnverifiedSite();
+        if (expectedSite != null) {
+            String actualSite = client.getNode().join().site();
+            if (!actualSite.equals(expectedSite)) {
+                throw new IllegalArgumentException("--url leads to site "
+                        + TerminalText.escapeControlCharacters(actualSite) + ", but --site is " + expectedSite);
+            }
         }
         return client;
     }

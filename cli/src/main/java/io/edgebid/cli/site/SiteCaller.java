@@ -21,7 +21,12 @@ final class SiteCaller {
 
     private static final Duration FIRST_DELAY = Duration.ofMillis(500);
 
+    /** Enough to notice that a silent site is back. */
+    private static final int MAX_OPEN_COUNT_WHILE_SILENT = 8;
+
     private final Semaphore permits;
+    private final Semaphore silentPermits = new Semaphore(MAX_OPEN_COUNT_WHILE_SILENT, /* fair= */ true);
+    private final CompletableFuture<Void> firstSilence = new CompletableFuture<>();
     private final Duration silenceTimeout;
     /** Of the first unanswered request since the last answered one. */
     private @Nullable Long silenceStartNanos;
@@ -30,7 +35,7 @@ final class SiteCaller {
      * Creates the caller of one site.
      *
      * @param permits shared by all sites, so that no request spends its 2 s waiting in this process
-     * @param silenceTimeout after this long without an answer, requests fail unsent, which leaves the permits to other sites
+     * @param silenceTimeout after this long without an answer, requests fail unsent
      */
     SiteCaller(Semaphore permits, Duration silenceTimeout) {
         this.permits = permits;
@@ -41,9 +46,9 @@ final class SiteCaller {
     <T> T callSite(Function<String, CompletableFuture<T>> request, Predicate<T> isFinal) {
         String key = UUID.randomUUID().toString();
         for (int attemptCount = 1; ; attemptCount++) {
-            permits.acquireUninterruptibly();
-            if (isSilent()) {
-                permits.release();
+            Semaphore acquired = acquirePermit();
+            if (isSilentFor(silenceTimeout)) {
+                acquired.release();
                 throw new CompletionException(new ApiException(ProblemType.UNAVAILABLE.createProblem(
                         "the site has not answered for " + silenceTimeout.toSeconds() + " s")));
             }
@@ -62,10 +67,26 @@ final class SiteCaller {
                     throw e;
                 }
             } finally {
-                permits.release();
+                acquired.release();
             }
             LockSupport.parkNanos(FIRST_DELAY.toNanos() << (attemptCount - 1));
         }
+    }
+
+    /** Completes when a request first goes unanswered. */
+    CompletableFuture<Void> getFirstSilence() {
+        return firstSilence;
+    }
+
+    /** Each request to a silent site takes 2 s, so those leave the shared permits to the other sites. */
+    private Semaphore acquirePermit() {
+        permits.acquireUninterruptibly();
+        if (!isSilentFor(Duration.ZERO)) {
+            return permits;
+        }
+        permits.release();
+        silentPermits.acquireUninterruptibly();
+        return silentPermits;
     }
 
     private synchronized void recordAttempt(boolean answered) {
@@ -73,10 +94,11 @@ final class SiteCaller {
             silenceStartNanos = null;
         } else if (silenceStartNanos == null) {
             silenceStartNanos = System.nanoTime();
+            firstSilence.complete(null);
         }
     }
 
-    private synchronized boolean isSilent() {
-        return silenceStartNanos != null && System.nanoTime() - silenceStartNanos >= silenceTimeout.toNanos();
+    private synchronized boolean isSilentFor(Duration duration) {
+        return silenceStartNanos != null && System.nanoTime() - silenceStartNanos >= duration.toNanos();
     }
 }

@@ -73,6 +73,12 @@ public final class SiteOptions {
         return new SiteClient(transport, listSites().getFirst());
     }
 
+    /** Returns {@code --site} if no certificate shows that {@code --url} leads there, else null. */
+    @Nullable
+    String findUnverifiedSite() {
+        return urls.stream().allMatch(SiteAccess::isEncrypted) ? null : site;
+    }
+
     /** Reads the token and the authority of every site of {@code config}. */
     public static List<SiteAccess> readSites(ClientConfig config) throws IOException {
         List<SiteAccess> sites = new ArrayList<>();

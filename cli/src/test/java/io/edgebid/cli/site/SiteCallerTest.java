@@ -35,6 +35,21 @@ class SiteCallerTest {
         assertThat(permits.availablePermits()).isOne();
     }
 
+    @Test
+    void requestToASilentSiteHoldsNoSharedPermit() {
+        List<Integer> freeCounts = new ArrayList<>();
+
+        var _ = new SiteCaller(permits, Duration.ofHours(1))
+                .callSite(
+                        _ -> {
+                            freeCounts.add(permits.availablePermits());
+                            return completedFuture(UNKNOWN);
+                        },
+                        _ -> freeCounts.size() == 2);
+
+        assertThat(freeCounts).containsExactly(0, 1);
+    }
+
     /** The last of {@code answers} is final. */
     private void callSite(SiteCaller caller, PlacementAnswer... answers) {
         var _ = caller.callSite(

@@ -53,7 +53,6 @@ final class EventAggregator {
         /** That placement was aborted, so the origin tries again with no new request. */
         boolean owed;
 
-
         /** When a move stopped the task, if it was ready. */
         @Nullable
         Long stopMs;

@@ -100,7 +100,8 @@ public final class RecordAssembler {
 
     private static List<HistoryLine> addHostFaults(DriverRun run, Path faultsFile) {
         Directory directory = run.createDirectory();
-        long startUs = HistoryLine.findTimeOriginUs(run.history()).orElse(run.summary().endUs() - Scenario.SETTLING_TIME_US);
+        long startUs =
+                HistoryLine.findTimeOriginUs(run.history()).orElse(run.summary().endUs() - Scenario.SETTLING_TIME_US);
         List<HistoryLine> history = new ArrayList<>(run.history());
         JsonFiles.forEachLine(
                 faultsFile,

@@ -1,7 +1,5 @@
 package io.edgebid.lab.record;
 
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -12,6 +10,8 @@ import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.scenario.WorkloadEvent.Fault;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

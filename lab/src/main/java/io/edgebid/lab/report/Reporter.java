@@ -1,7 +1,5 @@
 package io.edgebid.lab.report;
 
-import io.edgebid.lab.check.Violation;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +10,7 @@ import io.edgebid.lab.check.Move;
 import io.edgebid.lab.check.Reservation;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.check.TaskTimeline;
+import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RunDirectory;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -40,6 +40,11 @@ final class PortHealth {
         wasClosed = closed;
     }
 
+    /** Blocks. Another node on this host may have given the task's port to one of its own tasks. */
+    boolean isTakenByOtherProgram(int probedPort, ProcessHandle taskInit) {
+        return probedPort == port && TcpPorts.readListening().get(port) && !TcpPorts.isListening(taskInit, port);
+    }
+
     /** Blocks. */
     void detectListener() {
         if (!hasListened && init != null && TcpPorts.isListening(init, port)) {

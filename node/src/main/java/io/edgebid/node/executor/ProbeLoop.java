@@ -37,6 +37,11 @@ record ProbeLoop(Probe probe, URI url, ProcessHealth health, ProcessOutput outpu
                     continue;
                 }
                 String error = runProbe();
+                if (error.isEmpty()
+                        && !mustAnswer
+                        && health.getPortHealth().isTakenByOtherProgram(url.getPort(), health.getInit())) {
+                    error = "another program listens on port " + url.getPort();
+                }
                 if (error.isEmpty()) {
                     health.recordEvent(Readiness.PROBE);
                 }

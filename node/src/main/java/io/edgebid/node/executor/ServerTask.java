@@ -270,7 +270,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     @Nullable
     Instruction takeInstruction(SecretReferences secrets) {
         try {
-            if (parameters == null) {
+            if (parameters == null || isAwaitingStart()) {
                 parameters = secrets.resolveReferences(
                         getLaunch().assignment().getSpec().getParameters());
             }
@@ -337,6 +337,11 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
 
     private synchronized TaskLaunch getLaunch() {
         return launch;
+    }
+
+    /** A secret may be rotated during a preparation. */
+    private synchronized boolean isAwaitingStart() {
+        return !startSent && requested != Stage.STOP;
     }
 
     private synchronized @Nullable Instruction takeInstruction(String resolvedParameters) {

@@ -17,6 +17,7 @@ import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor.Execution;
+import io.edgebid.node.config.SecretFiles;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,6 +131,22 @@ class ModelServerTest extends ModelServerFixture {
 
         assertThat(state.get(20, TimeUnit.SECONDS).toStringUtf8()).isEqualTo(expectedState);
         assertThat(execution.getProgress().checkpointError()).isEmpty();
+    }
+
+    @Test
+    void startHasASecretThatWasRotatedDuringThePreparation() throws Exception {
+        Path secret = Files.createDirectory(directory.resolve("cameras")).resolve("gate");
+        SecretFiles.writeSecret(secret, "first");
+        model.put("secret_directory", "cameras");
+        startWorker();
+        Assignment.Builder assignment = createAssignment("{secret:gate}", "");
+        PreparedExecution prepared = prepareTask(assignment);
+        worker.waitUntil(prepared::isPrepared);
+        SecretFiles.writeSecret(secret, "second");
+
+        startAndWaitUntilReady(prepared, assignment);
+
+        assertThat(readLines("instructions").getLast()).contains("\"parameters\":\"second\"");
     }
 
     @Test

@@ -195,6 +195,23 @@ class ProcessHealthTest {
     }
 
     @Test
+    void probeDoesNotPassAgainstAnotherProgramOnTheTasksPort() throws Exception {
+        Map<String, ?> probe = Map.of("url", "tcp://127.0.0.1:{port}");
+        addModel(
+                "model",
+                "echo {port} > port.new; mv port.new port; sleep 600",
+                Map.of("probe", probe, "startup_timeout_s", 5));
+        startWorker();
+        Task task = worker.startTask("model");
+        worker.waitUntil(() -> Files.exists(directory.resolve("port")));
+
+        try (var _ = new ServerSocket(
+                Integer.parseInt(Files.readString(directory.resolve("port")).strip()))) {
+            assertThat(task.waitUntilEnded().getFailure()).contains("another program listens");
+        }
+    }
+
+    @Test
     void processThatHangsBeforeReadyFailsAtTheStartupTimeoutWithNoRunningTime() throws Exception {
         addModel("model", "sleep 600", Map.of("startup_timeout_s", 1));
         startWorker();

@@ -151,6 +151,13 @@ class TaskIdRoutesTest {
         assertThat(server.sendRequest("POST /v1/site/drain", "{ }").status()).isEqualTo(200);
     }
 
+    @Test
+    void putChecksNumbersAsTheyWereWritten() throws IOException {
+        String body = formatSubmission("a").replace("\"memory_mib\": 1", "\"memory_mib\": 8.000");
+
+        assertThat(server.sendRequest("PUT /v1/tasks/a", body).body()).contains("8.000 is ambiguous");
+    }
+
     private static String formatSubmission(String id) {
         return """
                 {"id": %s, "kind": "chat", "model": "m", "accelerator_slots": 1, "memory_mib": 1, "uplink_mbps": 1,
