@@ -9,6 +9,7 @@ import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.DrainMessage;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
@@ -30,7 +31,7 @@ public final class Departures {
     /** Short against a model's load, which is what a drain waits for. */
     private static final long POLL_INTERVAL = Timing.fromMillis(250);
 
-    /** A single failure may precede the move, and the restart after it usually works. */
+    /** The restart after a single failure usually works. */
     private static final int MIN_FAILURE_COUNT = 2;
 
     private record Reply(Set<Long> unplacedHoldIds, Set<Long> failingHoldIds, long receivedNanos) {}
@@ -126,7 +127,7 @@ public final class Departures {
 
     private boolean isLoadingHere(Departure departure) {
         Reservation moved = findMovedReservation(departure);
-        return moved != null && moved.getFailures().getFailureCount() < MIN_FAILURE_COUNT;
+        return moved != null && !keepsFailing(moved.getFailures(), departure);
     }
 
     /** Returns the task's reservation if it has moved to another machine of this site. */
@@ -147,7 +148,7 @@ public final class Departures {
                 reply.addArrivedHoldIds(departure.getHoldId());
             } else if (!task.hasPlacement()) {
                 reply.addUnplacedHoldIds(departure.getHoldId());
-            } else if (task.getFailures().getFailureCount() >= MIN_FAILURE_COUNT) {
+            } else if (keepsFailing(task.getFailures(), departure)) {
                 reply.addFailingHoldIds(departure.getHoldId());
             }
         }
@@ -160,6 +161,12 @@ public final class Departures {
 
     private long getAge(Departure departure) {
         return context.getAge(startNanosByHoldId.computeIfAbsent(departure.getHoldId(), _ -> context.getNowNanos()));
+    }
+
+    /** The count alone may be of failures before the move, from which the task had recovered. */
+    private static boolean keepsFailing(FailureHistory failures, Departure departure) {
+        return failures.getFailureCount() >= MIN_FAILURE_COUNT
+                && failures.getFencingToken() > departure.getFencingToken();
     }
 
     private static boolean hasArrived(TaskRecord task, Departure departure) {

@@ -121,6 +121,34 @@ class BlockedMoveTest extends AbstractProtocolTest {
     }
 
     @Test
+    void failuresBeforeTheDrainDoNotLetItStopMoreTasks() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 3))
+                .addSites(HOST)
+                .startCity();
+        city.getNode(ORIGIN, 3)
+                .getProcessModel()
+                .setFaults((assignment, _) -> assignment.getFencingToken() % 10 <= 2 ? new Fault(0, 0) : Fault.NONE);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setFaults((_, _) -> new Fault(0, Fault.NEVER)));
+        // The tasks must recover where they are.
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        createIds(TASK, 3).forEach(id -> city.submitTask(ORIGIN, createTask(id)));
+        city.advanceMillis(10_000);
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(false));
+        assertThat(city.getTask(ORIGIN, "camera-0").getFailureCount()).isEqualTo(2);
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(10_000);
+
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
+                .extracting(
+                        DrainView::getRemainingTaskCount,
+                        DrainView::getLoadingTaskCount,
+                        DrainView::getBlockedTaskCount)
+                .containsExactly(2, 1, 0);
+    }
+
+    @Test
     void guestOfADeadOriginCompletesItsHostsDrain() {
         city = CityFixture.builder().addSites(ORIGIN, HOST, SPARE).startCity();
         city.callSite(
