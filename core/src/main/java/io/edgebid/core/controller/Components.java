@@ -116,7 +116,7 @@ final class Components {
         eventQueries = new EventQueries(context, eventWriter, requests);
         origin = new Origin(context, peers, grantor, requests, events);
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
-        requestTimer = new RequestTimer(context, peers, requests, moves, origin);
+        requestTimer = new RequestTimer(context, requests, moves, origin);
         blobs = new BlobReplicator(context, quorum, workers);
         checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, moves);
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);

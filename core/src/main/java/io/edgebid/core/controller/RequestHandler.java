@@ -7,6 +7,7 @@ import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.origin.RequestTable;
@@ -51,6 +52,14 @@ final class RequestHandler {
     }
 
     void handleRequest(RequestTable.Caller caller, ClientRequest request, long firstSentNanos) {
+        if (isExpiredCommand(request, firstSentNanos)) {
+            requests.sendReply(
+                    caller,
+                    Replies.createError(
+                            ErrorCode.ERROR_CODE_UNAVAILABLE,
+                            "the request reached this site's leader after its timeout of 2 s; retry with the same idempotency key"));
+            return;
+        }
         switch (request.getOperationCase()) {
             case SUBMIT ->
                 executePlacement(
@@ -100,6 +109,13 @@ final class RequestHandler {
             case OPERATION_NOT_SET ->
                 requests.sendReply(caller, createInvalidReply("the site's leader does not know this operation"));
         }
+    }
+
+    /** Its client has given up, so it could undo later requests. A placement is refused instead, and a stored answer is given. */
+    private boolean isExpiredCommand(ClientRequest request, long firstSentNanos) {
+        return context.getAge(firstSentNanos) >= Timing.REQUEST_TIMEOUT
+                && (request.hasCancelTaskId() || request.getDrain().hasDraining() || request.hasRemoveSiteId())
+                && context.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) == null;
     }
 
     private void answerRead(RequestTable.Caller caller, ClientReply reply) {
@@ -183,7 +199,12 @@ final class RequestHandler {
             components
                     .moves
                     .getMoveRequests()
-                    .updateTask(task, resolveUpdate(task, submission.getSpec()), open, firstSentNanos);
+                    .updateTask(
+                            task,
+                            resolveUpdate(task, submission.getSpec()),
+                            Demand.findTarget(submission, context.getSiteId()),
+                            open,
+                            firstSentNanos);
         }
     }
 

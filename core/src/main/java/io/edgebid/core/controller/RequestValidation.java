@@ -5,6 +5,9 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.negotiation.Demand;
+import io.edgebid.core.origin.Placements;
+import io.edgebid.core.proto.MoveTarget;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,15 @@ final class RequestValidation {
         if (task != null && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
             return "a task cannot be changed, nor its id reused, until every voter of site " + context.getSiteId()
                     + " has release 0.4.0";
+        }
+        MoveTarget target = Demand.findTarget(submission, context.getSiteId());
+        if (task != null
+                && !TaskTable.hasEnded(task)
+                && target != null
+                && !Placements.isAtTarget(task.getPlacement(), target)
+                && !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            return "host and machine must be where the task runs until every voter of site " + context.getSiteId()
+                    + " has release 0.5.0";
         }
         int forwardingMbps = submission.getSpec().getForwardingMbps();
         if (task != null && !TaskTable.hasEnded(task) && task.getSpec().getForwardingMbps() != forwardingMbps) {

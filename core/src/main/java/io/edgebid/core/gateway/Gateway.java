@@ -25,17 +25,29 @@ public final class Gateway {
     /** Bounds how late an overdue request is answered. */
     public static final long TICK_INTERVAL = Timing.fromMillis(25);
 
+    /** The greatest age that a client can state, and a request's way from its socket. */
+    private static final long MAX_RETRY_AGE = Timing.REQUEST_TIMEOUT + Timing.TICK_INTERVAL;
+
     private static final class Call {
         final long id;
         final ClientRequest request;
         final long firstSentNanos;
+        /** Earlier than {@link #firstSentNanos} if the request has waited so long that its client has given up. */
+        final long declaredSentNanos;
+
         final Consumer<ClientReply> onReply;
         long forwardNanos;
 
-        Call(long id, ClientRequest request, long firstSentNanos, Consumer<ClientReply> onReply) {
+        Call(
+                long id,
+                ClientRequest request,
+                long firstSentNanos,
+                long declaredSentNanos,
+                Consumer<ClientReply> onReply) {
             this.id = id;
             this.request = request;
             this.firstSentNanos = firstSentNanos;
+            this.declaredSentNanos = declaredSentNanos;
             this.onReply = onReply;
         }
     }
@@ -78,7 +90,10 @@ public final class Gateway {
                 : request;
         // Even an overdue retry gets time to fetch its stored answer.
         long ageNanos = Math.clamp(request.getAgeNanos(), 0, Timing.START_DEADLINE);
-        Call call = new Call(lastCallId, keyed, nowNanos - ageNanos, onReply);
+        // The leader must know of a longer wait, as in a paused node's socket, since later requests may have overtaken
+        // it.
+        long declaredAgeNanos = request.getAgeNanos() > MAX_RETRY_AGE ? MAX_RETRY_AGE : ageNanos;
+        Call call = new Call(lastCallId, keyed, nowNanos - ageNanos, nowNanos - declaredAgeNanos, onReply);
         callsById.put(call.id, call);
         forward(call, nowNanos);
     }
@@ -134,7 +149,7 @@ public final class Gateway {
         call.forwardNanos = nowNanos;
         leaderSender.accept(ForwardedRequest.newBuilder()
                 .setCallId(call.id)
-                .setRequest(call.request.toBuilder().setAgeNanos(nowNanos - call.firstSentNanos))
+                .setRequest(call.request.toBuilder().setAgeNanos(nowNanos - call.declaredSentNanos))
                 .build());
     }
 
@@ -154,7 +169,7 @@ public final class Gateway {
             String taskId = taskIds.get(index);
             ClientRequest offload = shed.request.toBuilder()
                     .setIdempotencyKey(IdempotencyKeys.deriveKey(shed.request.getIdempotencyKey(), index))
-                    .setAgeNanos(nowNanos - shed.firstSentNanos)
+                    .setAgeNanos(nowNanos - shed.declaredSentNanos)
                     .setOffloadTaskId(taskId)
                     .build();
             handleRequest(

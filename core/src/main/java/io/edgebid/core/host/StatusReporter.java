@@ -7,6 +7,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.Peer;
@@ -178,7 +179,7 @@ final class StatusReporter {
             return describeLostMachine(context, reservation.getMachine());
         }
         if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
-            return "it is stopping in order to move";
+            return NotReadyReasons.MOVING;
         }
         if (started || executions.isInherited(reservation)) {
             return "";

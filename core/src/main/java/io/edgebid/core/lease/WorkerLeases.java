@@ -101,6 +101,13 @@ public final class WorkerLeases {
         }
     }
 
+    /** Returns whether a live worker may still be about to report to this leader for the first time. */
+    public boolean isAwaitingFirstReports() {
+        return context.getAge(context.getStartNanos()) <= FIRST_REPORT_TIMEOUT
+                && sessionsByNode.values().stream()
+                        .anyMatch(session -> session.reportReceiptNanos == Timing.NEVER && !session.disconnected);
+    }
+
     public int countUnreportedNodes() {
         return (int) sessionsByNode.values().stream()
                 .filter(session -> session.reportReceiptNanos == Timing.NEVER)

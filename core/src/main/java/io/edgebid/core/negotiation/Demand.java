@@ -9,6 +9,8 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.MoveTarget;
+import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
@@ -35,31 +37,45 @@ public record Demand(
     public static final Comparator<TaskSpec> URGENCY_ORDER =
             Comparator.comparingInt(TaskSpec::getPriority).reversed().thenComparingDouble(TaskSpec::getLatencyLimitMs);
 
-    /** A submission that names a machine and no host is pinned to {@code origin}. */
+    /** Returns null unless the submission is pinned. One that names a machine and no host is pinned to {@code origin}. */
+    public static @Nullable MoveTarget findTarget(SubmitTask submission, String origin) {
+        MoveTarget.Builder target =
+                MoveTarget.newBuilder().setSite(submission.hasHost() ? submission.getHost() : origin);
+        if (submission.hasMachine()) {
+            return target.setMachine(submission.getMachine()).build();
+        }
+        return submission.hasHost() ? target.build() : null;
+    }
+
     public static Demand ofSubmission(SubmitTask submission, String origin, long deadlineNanos) {
-        String pinnedSite = submission.hasHost() ? submission.getHost() : origin;
+        MoveTarget target = findTarget(submission, origin);
         return new Demand(
                 submission.getSpec(),
                 null,
                 deadlineNanos,
                 MoveCause.MOVE_CAUSE_SUBMISSION,
-                submission.hasHost() || submission.hasMachine() ? pinnedSite : null,
+                target == null ? null : target.getSite(),
                 submission.hasMachine() ? submission.getMachine() : null,
                 null);
     }
 
-    /** Returns the demand of an existing task. A recall or a return may only go to {@code origin}. */
+    /**
+     * Returns the demand of an existing task. A recall or a return may only go to {@code origin}, and an update only
+     * where the task's owed move allows.
+     */
     public static Demand ofTask(TaskRecord task, MoveCause cause, String origin, long deadlineNanos) {
         boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
+        boolean update = cause == MoveCause.MOVE_CAUSE_UPDATE;
+        OwedMove owed = update ? task.getOwedMove() : OwedMove.getDefaultInstance();
+        String site = task.getPlacement().getSite();
+        String targetSite = owed.hasTarget() ? owed.getTarget().getSite() : null;
         return new Demand(
                 Checkpoints.describeRequirements(task.getSpec(), task.getCheckpoint()),
-                task.hasPlacement() && cause != MoveCause.MOVE_CAUSE_UPDATE
-                        ? task.getPlacement().getSite()
-                        : null,
+                task.hasPlacement() && (!update || site.equals(owed.getSourceSite())) ? site : null,
                 deadlineNanos,
                 cause,
-                homeward ? origin : null,
-                null,
+                homeward ? origin : targetSite,
+                owed.getTarget().hasMachine() ? owed.getTarget().getMachine() : null,
                 task.hasFailures() ? task.getFailures() : null);
     }
 
@@ -79,7 +95,10 @@ public record Demand(
     /** Returns whether {@code site}, which declined for {@code reason}, takes the task as a last resort. */
     public static boolean allowsLastResort(String site, @Nullable DeclineReason reason, AnnouncementOrBuilder terms) {
         if (reason != DeclineReason.DECLINE_REASON_FAILED) {
-            return reason == DeclineReason.DECLINE_REASON_QUARANTINED && !terms.getRunning();
+            // The task of an update runs too, although it need not leave its site.
+            return reason == DeclineReason.DECLINE_REASON_QUARANTINED
+                    && !terms.getRunning()
+                    && terms.getCause() != MoveCause.MOVE_CAUSE_UPDATE;
         }
         // A failing task would gain nothing, and a working one should not take the risk for another's sake.
         return switch (terms.getCause()) {

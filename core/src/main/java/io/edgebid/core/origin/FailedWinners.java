@@ -20,6 +20,9 @@ final class FailedWinners {
     /** As for a failed execution. */
     private static final long PENALTY_DURATION = Timing.fromMillis(Uptime.STABLE_DURATION_MS);
 
+    /** An acknowledged offload then ends within its 10 s once the fault is over. */
+    private static final long MAX_ACKNOWLEDGED_DELAY = Timing.fromMillis(2000);
+
     private record Penalty(FailureHistory failures, long failureNanos, long retryDelayNanos) {}
 
     private static final Penalty NONE = new Penalty(FailureHistory.getDefaultInstance(), Timing.NEVER, 0);
@@ -49,10 +52,15 @@ final class FailedWinners {
         context.schedule(PENALTY_DURATION, () -> penaltiesByTaskId.remove(taskId, penalty));
     }
 
-    /** Returns whether the task's next move must wait, since each try makes a site load the model. */
-    boolean isBackingOff(String taskId) {
+    /**
+     * Returns whether the task's next move must wait, since each try makes a site load the model.
+     *
+     * @param acknowledged a client has been told that the task changes sites
+     */
+    boolean isBackingOff(String taskId, boolean acknowledged) {
         Penalty penalty = penaltiesByTaskId.getOrDefault(taskId, NONE);
-        return context.getAge(penalty.failureNanos()) < penalty.retryDelayNanos();
+        return context.getAge(penalty.failureNanos())
+                < Math.min(penalty.retryDelayNanos(), acknowledged ? MAX_ACKNOWLEDGED_DELAY : Long.MAX_VALUE);
     }
 
     /** Returns whether any machine of the site has failed to prepare the task. */

@@ -43,6 +43,7 @@ public final class MoveCoordinator {
     private final CapacityPolicy capacity;
     private final Origin origin;
     private final RequestTable requests;
+    private final WorkerLeases workers;
     private final TaskTable tasks;
     private final MoveTable moves;
     private final Suspensions suspensions;
@@ -63,9 +64,10 @@ public final class MoveCoordinator {
         this.capacity = capacity;
         this.origin = origin;
         this.requests = requests;
+        this.workers = workers;
         this.moves = new MoveTable(context, capacity, origin, requests, events);
         this.suspensions = new Suspensions(context, moves, origin, requests, workers, leases);
-        this.moveRequests = new MoveRequests(this, moves, suspensions, origin, requests);
+        this.moveRequests = new MoveRequests(context, this, moves, suspensions, origin, requests);
         this.tasks = context.getLedger().getTasks();
         tasks.viewAll().forEach(task -> manager.recordTask(task.getSpec()));
     }
@@ -136,7 +138,9 @@ public final class MoveCoordinator {
     public boolean isBackingOff(TaskRecord task) {
         return origin.getPreparations()
                 .getFailedWinners()
-                .isBackingOff(task.getSpec().getId());
+                .isBackingOff(
+                        task.getSpec().getId(),
+                        task.hasOwedMove() && !task.getOwedMove().hasSpec());
     }
 
     /** Returns whether neither another move nor an unreachable host is in the way of a move. */
@@ -158,8 +162,11 @@ public final class MoveCoordinator {
 
     /** Finds a site for a pending or movable task although no client asked. */
     public void relocate(TaskRecord task, MoveCause cause, Consumer<RefusalReason> onRefused) {
-        // An owed move keeps its deadline when its winner is replaced.
-        boolean owed = task.hasCutoverDeadline() && task.getOwedMove().getCause() == cause;
+        // An owed move keeps its deadline when its winner is replaced. No site waits for the capacity of an update's
+        // source.
+        boolean owed = task.hasCutoverDeadline()
+                && task.getOwedMove().getCause() == cause
+                && cause != MoveCause.MOVE_CAUSE_UPDATE;
         relocate(
                 task,
                 cause,
@@ -298,7 +305,10 @@ public final class MoveCoordinator {
         String siteId = context.getSiteId();
         if (siteId.equals(move.demand.targetSite())) {
             if (!placeLocally(move)) {
-                moves.refuse(move, Refusals.combineReasons(move.demand, null, move.localDecline), List.of());
+                awaitWorkerReports(
+                        move,
+                        () -> moves.refuse(
+                                move, Refusals.combineReasons(move.demand, null, move.localDecline), List.of()));
             }
         } else if (move.demand.targetSite() != null || siteId.equals(move.demand.sourceSite()) || !placeLocally(move)) {
             negotiate(move, admitted);
@@ -325,8 +335,21 @@ public final class MoveCoordinator {
                 suspensions.handOver(move, awarded.placement(), awarded.readiness());
             }
         } else if (!move.isClosed()) {
-            handleNoWinner(move);
+            awaitWorkerReports(move, () -> handleNoWinner(move));
         }
+    }
+
+    /** A new leader does not know all of its room yet, so it tries a task that it has declined again before it gives up. */
+    private void awaitWorkerReports(Move move, Runnable onDeclined) {
+        if (move.localDecline == null || !workers.isAwaitingFirstReports()) {
+            onDeclined.run();
+            return;
+        }
+        context.schedule(Timing.TIMER_RESOLUTION, () -> {
+            if (!move.isClosed() && !placeLocally(move)) {
+                awaitWorkerReports(move, onDeclined);
+            }
+        });
     }
 
     private void handleNoWinner(Move move) {

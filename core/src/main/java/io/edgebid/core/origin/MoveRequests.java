@@ -2,19 +2,26 @@ package io.edgebid.core.origin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Replies;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.MoveTarget;
 import io.edgebid.core.proto.OpenRequest;
+import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
@@ -23,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request for an existing task starts a move, needs none, or is refused. */
 public final class MoveRequests {
+    private final LeaderContext context;
     private final MoveCoordinator coordinator;
     private final MoveTable moves;
     private final Suspensions suspensions;
@@ -30,11 +38,13 @@ public final class MoveRequests {
     private final RequestTable requests;
 
     MoveRequests(
+            LeaderContext context,
             MoveCoordinator coordinator,
             MoveTable moves,
             Suspensions suspensions,
             Origin origin,
             RequestTable requests) {
+        this.context = context;
         this.coordinator = coordinator;
         this.moves = moves;
         this.suspensions = suspensions;
@@ -45,6 +55,20 @@ public final class MoveRequests {
     /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
     public void moveTask(
             TaskRecord stored, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
+        if (refuseIfExpired(stored, cause, request, firstSentNanos)) {
+            return;
+        }
+        if (request.getRequestClass() == RequestClass.REQUEST_CLASS_SHED
+                && !context.isLocal(stored.getPlacement().getSite())) {
+            // The task has left since the shed was planned, and an offload could bring it back.
+            moves.refuse(
+                    coordinator.createMove(stored, cause, request, firstSentNanos),
+                    TaskTable.hasEnded(stored)
+                            ? RefusalReason.REFUSAL_REASON_TASK_ENDED
+                            : RefusalReason.REFUSAL_REASON_TASK_BUSY,
+                    List.of());
+            return;
+        }
         // Its answer would replace the update that is owed.
         boolean updating = stored.getOwedMove().hasSpec();
         TaskRecord task = updating
@@ -64,21 +88,38 @@ public final class MoveRequests {
         }
     }
 
-    /** Changes a task that has not ended to {@code spec}, by a move that may stay at its site. */
-    public void updateTask(TaskRecord stored, TaskSpec spec, OpenRequest request, long firstSentNanos) {
-        MoveCause owedCause = stored.getOwedMove().getCause();
-        boolean repeated = spec.equals(Placements.getDeclaredSpec(stored));
-        // Its answer would replace the offload or recall that is owed.
-        boolean blocked = owedCause == MoveCause.MOVE_CAUSE_OFFLOAD || owedCause == MoveCause.MOVE_CAUSE_RECALL;
-        boolean inPlace = spec.equals(stored.getSpec()) && isRunning(stored);
+    /**
+     * Changes a task that has not ended to {@code spec}, by a move that may stay at its site.
+     *
+     * @param target where it must start; null if the request names no site or machine
+     */
+    public void updateTask(
+            TaskRecord stored, TaskSpec spec, @Nullable MoveTarget target, OpenRequest request, long firstSentNanos) {
+        if (refuseIfExpired(stored, MoveCause.MOVE_CAUSE_UPDATE, request, firstSentNanos)) {
+            return;
+        }
+        OwedMove owed = stored.getOwedMove();
+        boolean atTarget = target == null || Placements.isAtTarget(stored.getPlacement(), target);
+        boolean repeated = spec.equals(Placements.getDeclaredSpec(stored))
+                && (target == null || (owed.hasSpec() ? owed.getTarget().equals(target) : atTarget));
+        // An update takes over an owed offload or recall only after a failure, which the update may repair.
+        boolean blocked =
+                (owed.getCause() == MoveCause.MOVE_CAUSE_OFFLOAD || owed.getCause() == MoveCause.MOVE_CAUSE_RECALL)
+                        && (owed.getPreparing() || !context.getLedger().hasFormat(Formats.RELEASE_0_5));
+        boolean inPlace = spec.equals(stored.getSpec()) && atTarget && isRunning(stored);
         // An acknowledged update keeps its winner until this one has another, since this one may be refused.
-        TaskRecord task = repeated || blocked
-                ? stored
-                : endUnrequestedMove(stored, inPlace || !stored.getOwedMove().hasSpec());
+        TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, inPlace || !owed.hasSpec());
+        OwedMove location = describeLocation(owed, target);
         Move move = coordinator.createMove(
-                task.toBuilder().setSpec(spec).clearFailures().build(),
+                task.toBuilder()
+                        .setSpec(spec)
+                        .setOwedMove(location)
+                        .clearFailures()
+                        .build(),
                 MoveCause.MOVE_CAUSE_UPDATE,
-                request,
+                location.hasTarget() && context.getLedger().hasFormat(Formats.RELEASE_0_5)
+                        ? request.toBuilder().setTarget(location.getTarget()).build()
+                        : request,
                 firstSentNanos);
         move.cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_UPDATE);
         RefusalReason reason = blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task);
@@ -91,6 +132,31 @@ public final class MoveRequests {
         } else {
             startMove(move, stored, task);
         }
+    }
+
+    /** Its client has given up, so it must not replace a move that a later request has been promised. */
+    private boolean refuseIfExpired(TaskRecord task, MoveCause cause, OpenRequest request, long firstSentNanos) {
+        boolean expired = context.getAge(firstSentNanos) >= Timing.REQUEST_TIMEOUT;
+        if (expired) {
+            moves.refuse(
+                    coordinator.createMove(task, cause, request, firstSentNanos),
+                    RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED,
+                    List.of());
+        }
+        return expired;
+    }
+
+    /** Returns where an update must take the task: to its own target, or else where an owed offload or recall would. */
+    private OwedMove describeLocation(OwedMove owed, @Nullable MoveTarget target) {
+        OwedMove.Builder location = OwedMove.newBuilder();
+        if (target != null) {
+            location.setTarget(target);
+        } else if (owed.getCause() == MoveCause.MOVE_CAUSE_RECALL) {
+            location.getTargetBuilder().setSite(context.getSiteId());
+        } else {
+            location.setSourceSite(owed.getSourceSite());
+        }
+        return location.build();
     }
 
     /**
@@ -138,9 +204,12 @@ public final class MoveRequests {
                         .build());
     }
 
-    /** Between two executions or on a silent machine, a task's fencing token may be stale. */
+    /** Between two executions, or without a recent report from its machine, a task's fencing token may be stale. */
     private boolean isRunning(TaskRecord task) {
-        return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING && !suspensions.isOnSilentMachine(task);
+        return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING
+                && !suspensions.isOnSilentMachine(task)
+                && !MoveCoordinator.isHostUnreachable(task)
+                && !task.getPlacement().getNotReadyReason().equals(NotReadyReasons.UNOBSERVED);
     }
 
     /** A move that no client waits for gives way to a request. So does its preparation, which can take minutes. */

@@ -86,7 +86,13 @@ final class MoveTable {
     }
 
     private MoveDecision describeDecision(Move move) {
-        return new MoveDecision(getTask(move), move.demand.cause(), move.request != null, move.startNanos, move.result);
+        TaskRecord task = getTask(move);
+        return new MoveDecision(
+                move.isUpdate() ? task.toBuilder().setSpec(move.spec).build() : task,
+                move.demand.cause(),
+                move.request != null,
+                move.startNanos,
+                move.result);
     }
 
     private void close(Move move, MoveState decided) {

@@ -380,7 +380,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         // The answer to an open request replaces the move that is owed.
         TaskSpec declared = task.hasRequest() ? task.getSpec() : Placements.getDeclaredSpec(task);
         if (!declared.equals(task.getSpec()) && status.getCheckpoint().getElapsedMs() < declared.getDurationMs()) {
-            takeBack(task, status);
+            // No working version is left to keep.
+            takeBack(
+                    task.toBuilder()
+                            .setOwedMove(task.getOwedMove().toBuilder().clearPreparationFailed())
+                            .build(),
+                    status);
             return;
         }
         // If the report of its start was lost, an open request is answered from this one.
@@ -413,19 +418,15 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** The host has released the task, or its hold expired before the confirm arrived. */
     private void handleGone(TaskRecord task) {
-        if (task.hasRequest()) {
-            writer.refuseDecided(
-                    task.toBuilder(),
-                    task.getRequest(),
-                    task.getPlacement(),
-                    RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
-        }
+        TaskRecord.Builder changed = task.toBuilder();
         if (task.getRequest().getSubmission()) {
-            progressByTaskId.remove(task.getSpec().getId());
-            writer.removeTask(task);
-        } else {
-            abandonPlacement(task.toBuilder().clearRequest());
+            // Reads and events have shown the task, so it is no longer refused.
+            writer.answerPlaced(changed, Start.FAULT);
+        } else if (task.hasRequest()) {
+            writer.refuseDecided(
+                    changed, task.getRequest(), task.getPlacement(), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
         }
+        abandonPlacement(changed.clearRequest());
     }
 
     private void takeBack(TaskRecord task, PlacementStatus status) {
@@ -462,8 +463,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task.getState() == TaskState.TASK_STATE_RUNNING) {
             task.setState(TaskState.TASK_STATE_PENDING);
         }
-        if (task.getOwedMove().hasSpec()) {
-            // Its recovery then completes the update.
+        if (task.getOwedMove().hasSpec() && !task.getOwedMove().getPreparationFailed()) {
+            // Its recovery then completes the update, unless that may replace a working version by a broken one.
             task.setSpec(task.getOwedMove().getSpec());
         }
         writer.saveTask(releaseSource(task));

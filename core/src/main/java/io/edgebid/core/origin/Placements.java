@@ -3,6 +3,7 @@ package io.edgebid.core.origin;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.MoveTarget;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.OwedMove;
@@ -52,11 +53,24 @@ public final class Placements {
         OwedMove move = task.getOwedMove();
         String site = task.getPlacement().getSite();
         if (move.hasSpec()) {
-            return move.getSpec().equals(task.getSpec());
+            return move.getSpec().equals(task.getSpec())
+                    && !site.equals(move.getSourceSite())
+                    && (!move.hasTarget() || isAtTarget(task.getPlacement(), move.getTarget()));
         }
         return move.getCause() == MoveCause.MOVE_CAUSE_RECALL
                 ? site.equals(origin)
                 : !site.equals(move.getSourceSite());
+    }
+
+    public static boolean isAtTarget(Placement placement, MoveTarget target) {
+        return placement.getSite().equals(target.getSite())
+                && (!target.hasMachine() || placement.getMachine() == target.getMachine());
+    }
+
+    /** Returns whether {@code winner} is for an owed update that a winner has failed to prepare. */
+    static boolean isForFailedUpdate(TaskRecordOrBuilder task, Placement winner) {
+        return task.getOwedMove().getPreparationFailed()
+                && task.getOwedMove().getSpec().equals(winner.getSpec());
     }
 
     static SiteMessage.Builder createSuspend(TaskRecord task) {

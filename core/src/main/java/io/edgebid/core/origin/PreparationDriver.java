@@ -5,6 +5,7 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.CatchUp;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.proto.Attempt;
@@ -37,6 +38,9 @@ public final class PreparationDriver {
     /** Covers the age of the running time in a status, a tick, and the suspend's way to the worker. */
     private static final long COMPLETION_MARGIN = Timing.fromMillis(1000);
 
+    /** A source that starts on another machine of its site may be ready at once, which only the next renewal reports. */
+    private static final long SOURCE_START_TIMEOUT = Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.LEADER_CHANGE_TIMEOUT;
+
     /** The progress of one winner. */
     private static final class Transfer {
         final long attemptId;
@@ -52,9 +56,21 @@ public final class PreparationDriver {
         long noticeDueNanos = Timing.NEVER;
         /** When the source reaches a duration that the winner's spec extends. */
         long completionNanos = Long.MAX_VALUE;
+        /** When to stop waiting for the winner, since the source produces no results that waiting would spare. */
+        long outageCutoverNanos = Long.MAX_VALUE;
 
         Transfer(long attemptId) {
             this.attemptId = attemptId;
+        }
+
+        /** A stop that this origin has not asked for is a move within the host's site, which continues the task. */
+        void recordOutage(PlacementStatus status, long nowNanos) {
+            if (status.getNotReadyReason().equals(NotReadyReasons.MOVING)) {
+                outageCutoverNanos = Long.MAX_VALUE;
+            } else {
+                boolean starting = status.getNotReadyReason().isEmpty();
+                outageCutoverNanos = Math.min(outageCutoverNanos, nowNanos + (starting ? SOURCE_START_TIMEOUT : 0));
+            }
         }
     }
 
@@ -151,9 +167,11 @@ public final class PreparationDriver {
             transfer.completionNanos = context.getNowNanos() + Math.min(remainingNanos, 2 * Cutovers.MAX_PREPARATION);
         }
         if (!stale && !status.getProgressUnknown() && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY) {
-            // The source produces no results, so waiting would spare none.
-            preparations.startCutover(task, /* forced= */ false);
-        } else if (transfer.requestId != 0 && status.getCheckpointRequestId() == transfer.requestId) {
+            transfer.recordOutage(status, context.getNowNanos());
+        } else if (!stale && !status.getProgressUnknown()) {
+            transfer.outageCutoverNanos = Long.MAX_VALUE;
+        }
+        if (transfer.requestId != 0 && status.getCheckpointRequestId() == transfer.requestId) {
             transfer.requestId = 0;
             if (Checkpoints.hasSameState(task.getCheckpoint(), transfer.checkpoint)) {
                 preparations.startCutover(task, /* forced= */ false);
@@ -170,12 +188,16 @@ public final class PreparationDriver {
             return;
         }
         if (nowNanos >= tasks.getCutoverNanos(task)) {
-            preparations.startCutover(task, /* forced= */ true);
+            preparations.startUnpreparedCutover(task, /* forced= */ true);
             return;
         }
         Transfer transfer = getTransfer(task);
         if (nowNanos >= transfer.completionNanos - COMPLETION_MARGIN) {
             preparations.startCutover(task, /* forced= */ true);
+            return;
+        }
+        if (nowNanos >= transfer.outageCutoverNanos && !Preparations.isRetryingUpdate(task)) {
+            preparations.startCutover(task, /* forced= */ false);
             return;
         }
         long cutoverNanos = tasks.getCutoverNanos(task);

@@ -92,6 +92,21 @@ final class Preparations {
         hosts.instructHost(writer.saveTask(stopping));
     }
 
+    /** The same for a winner that is not prepared. An update that has failed before is dropped instead, and stays owed. */
+    void startUnpreparedCutover(TaskRecord task, boolean forced) {
+        if (isRetryingUpdate(task)) {
+            abortPreparation(task, AbortCause.UPDATE_UNPREPARED);
+        } else {
+            startCutover(task, forced);
+        }
+    }
+
+    /** Returns whether the winner is still preparing an update that a winner has failed to prepare. */
+    static boolean isRetryingUpdate(TaskRecordOrBuilder task) {
+        return task.getPreparation().getSourceRunning()
+                && Placements.isForFailedUpdate(task, task.getPreparation().getWinner());
+    }
+
     /** Drops the winner and stores the record. */
     TaskRecord abortPreparation(TaskRecord task, AbortCause cause) {
         return writer.saveTask(dropWinner(task.toBuilder(), cause));
@@ -106,8 +121,13 @@ final class Preparations {
                 if (!failure.isEmpty()) {
                     failedWinners.add(task.getSpec().getId(), winner);
                     // The winner did commit the capacity, so the request is placed and the origin owes the move.
-                    abortPreparation(
-                            answerPlaced(task.toBuilder(), Start.PREPARING).build(), AbortCause.ofFailure(failure));
+                    TaskRecord.Builder failed = answerPlaced(task.toBuilder(), Start.PREPARING);
+                    if (Placements.isOwedNewSpec(failed)
+                            && failed.getOwedMove().getSpec().equals(winner.getSpec())
+                            && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+                        failed.getOwedMoveBuilder().setPreparationFailed(true);
+                    }
+                    abortPreparation(failed.build(), AbortCause.ofFailure(failure));
                 } else if (!winner.getCommitted()) {
                     TaskRecord.Builder committed = task.toBuilder();
                     committed.getPreparationBuilder().getWinnerBuilder().setCommitted(true);
@@ -150,7 +170,7 @@ final class Preparations {
             return null;
         }
         Preparation preparation = task.getPreparation();
-        AbortCause cause = findAbortCause(task);
+        AbortCause cause = isRetryingUpdate(task) ? AbortCause.UPDATE_UNPREPARED : findAbortCause(task);
         if (cause != null) {
             dropWinner(task, cause);
             return null;

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -76,10 +77,10 @@ final class ReportedStatus {
 
     /** Withdraws the readiness of a task until its worker or host reports again. The silence was the origin's own. */
     static Placement markUnobserved(Placement placement) {
-        return placement.getReady()
+        return placement.getFencingToken() != 0 && placement.getUnreachableSinceUnixMillis() == 0
                 ? placement.toBuilder()
                         .setReady(false)
-                        .setNotReadyReason("its origin has had no leader")
+                        .setNotReadyReason(NotReadyReasons.UNOBSERVED)
                         .build()
                 : placement;
     }

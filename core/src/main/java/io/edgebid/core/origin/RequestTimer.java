@@ -4,8 +4,6 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
-import io.edgebid.core.peer.Peer;
-import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.TaskRecord;
@@ -17,22 +15,19 @@ public final class RequestTimer {
     private static final long REVIEW_INTERVAL = Timing.fromMillis(50);
 
     /**
-     * @param faultyStartNanos when to answer if there is evidence of a fault, while a failover still fits
-     * @param startNanos when to answer in any case
+     * @param faultyStartNanos when to answer while a failover still fits
+     * @param startNanos when to answer where processor time is short, so that a delay is no evidence of a fault
      */
     private record Deadline(
             String taskId, OpenRequest request, long firstSentNanos, long faultyStartNanos, long startNanos) {}
 
     private final LeaderContext context;
-    private final PeerTable peers;
     private final RequestTable requests;
     private final MoveCoordinator moves;
     private final Origin origin;
 
-    public RequestTimer(
-            LeaderContext context, PeerTable peers, RequestTable requests, MoveCoordinator moves, Origin origin) {
+    public RequestTimer(LeaderContext context, RequestTable requests, MoveCoordinator moves, Origin origin) {
         this.context = context;
-        this.peers = peers;
         this.requests = requests;
         this.moves = moves;
         this.origin = origin;
@@ -82,22 +77,11 @@ public final class RequestTimer {
                 Checkpoints.hasBlob(task.getCheckpoint()) && (winner.getCommitted() || winner.getConfirmed());
         if (travelling || (task.hasPreparation() && winner.getCommitted())) {
             origin.answerUnstarted(task, Start.PREPARING);
-        } else if (context.getNowNanos() >= deadline.faultyStartNanos() && isFaultSuspected(winner)) {
+        } else if (context.getNowNanos() >= deadline.faultyStartNanos()
+                && !requests.getAdmission().isSaturated()) {
             origin.answerUnstarted(task, Start.FAULT);
         } else if (context.getNowNanos() >= deadline.startNanos()) {
             origin.answerUnstarted(task, winner.getCommitted() ? Start.PREPARING : Start.FAULT);
         }
-    }
-
-    private boolean isFaultSuspected(Placement winner) {
-        // Where processor time is short, a delay is no evidence of a fault.
-        if (requests.getAdmission().isSaturated()) {
-            return false;
-        }
-        if (winner.getConfirmed() || context.isLocal(winner.getSite())) {
-            return true;
-        }
-        Peer peer = peers.getPeer(winner.getSite());
-        return peer.isLossy(context.getNowNanos()) || peers.isSilent(peer);
     }
 }

@@ -78,7 +78,12 @@ final class Suspensions {
         if (task.hasPreparation()) {
             task = origin.getPreparations().abortPreparation(task, AbortCause.REPLACED);
         }
-        if (!task.hasPlacement()) {
+        if (move.request == null && Placements.isForFailedUpdate(task, winner)) {
+            if (!tryPrepare(move, task, winner, readiness.readyNanos())) {
+                origin.releaseHold(move.spec.getId(), winner);
+                moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+            }
+        } else if (!task.hasPlacement()) {
             place(move, task.toBuilder(), winner);
         } else if (!readiness.preparationRequired() || !tryPrepare(move, task, winner, readiness.readyNanos())) {
             suspend(move, task, winner);
@@ -100,7 +105,7 @@ final class Suspensions {
         long minDurationNanos = cause == MoveCause.MOVE_CAUSE_MAKE_ROOM ? readyNanos : 0;
         boolean absent = isOnAbsentMachine(task);
         if (nowNanos + minDurationNanos >= cutoverNanos
-                || !(task.getPlacement().getReady() || absent)
+                || !(task.getPlacement().getReady() || absent || Placements.isForFailedUpdate(task, winner))
                 || !origin.isSettled(task)
                 || !preparations.canKeepRunning(task, winner)) {
             return false;
@@ -109,7 +114,7 @@ final class Suspensions {
         TaskRecord preparing = origin.getDriver().start(task, winner, move.describeRequest(), cutoverNanos);
         if (absent) {
             // The winner prepares while the machine's lease runs out.
-            preparations.startCutover(preparing, /* forced= */ false);
+            preparations.startUnpreparedCutover(preparing, /* forced= */ false);
         }
         return true;
     }
@@ -125,8 +130,18 @@ final class Suspensions {
                             move.request.getIdempotencyKey(),
                             Answer.newBuilder().setRttMs(winner.getRttMs()).build());
         }
+        // Only a decided move commits the forwarding uplink, which another move could otherwise take during the stop.
+        if (requiresForwardingUplink(task, winner) && tryCommitWinner(move, /* early= */ true)) {
+            return;
+        }
         context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
         context.schedule(isOnAbsentMachine(task) ? 0 : Timing.REPLY_TIMEOUT, () -> reviewSuspension(move));
+    }
+
+    private boolean requiresForwardingUplink(TaskRecord task, Placement winner) {
+        return task.getSpec().getForwardingMbps() > task.getSpec().getUplinkMbps()
+                && context.isLocal(task.getPlacement().getSite())
+                && !context.isLocal(winner.getSite());
     }
 
     /** Repeats the suspend until the host has reported, or the move is prepared or overdue. */
@@ -196,10 +211,10 @@ final class Suspensions {
         if (isBlockedByMachine(move, task) || !(move.isUpdate() || move.spec.equals(task.getSpec()))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
-        // The update that this one would replace has reached its cutover meanwhile.
+        // The move that this update would replace has reached its cutover meanwhile.
         if (move.isUpdate()
                 && (MoveState.of(task) instanceof CuttingOver
-                        || (MoveState.of(task) instanceof Starting && task.hasPreviousSpec()))) {
+                        || (MoveState.of(task) instanceof Starting && (task.hasPreviousSpec() || task.hasSource())))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         if (!origin.acceptsCheckpoint(task, winner)) {

@@ -54,11 +54,6 @@ final class TaskWriter {
         return task;
     }
 
-    void removeTask(TaskRecord task) {
-        forwarding.update(task.toBuilder().clearPlacement());
-        context.write(LedgerRecord.newBuilder().setRemoveTaskId(task.getSpec().getId()));
-    }
-
     /** Answers the request of the task's placement, if that is open. */
     TaskRecord.Builder answerPlaced(TaskRecord.Builder task, Start start) {
         return task.hasRequest()
@@ -82,6 +77,9 @@ final class TaskWriter {
                 .setPreparing(start == Start.PREPARING);
         if (winner.getCause() == MoveCause.MOVE_CAUSE_UPDATE) {
             owed.setSpec(Placements.getSpecAt(task, winner));
+            if (request.hasTarget()) {
+                owed.setTarget(request.getTarget());
+            }
         }
         return task.setOwedMove(owed);
     }

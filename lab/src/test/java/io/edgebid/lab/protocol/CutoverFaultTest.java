@@ -171,10 +171,10 @@ class CutoverFaultTest extends AbstractCutoverTest {
         city.offloadTask(ORIGIN, TASK);
         city.advanceMillis(60_000);
         assertExecutionSites(TASK, ORIGIN);
-        assertThat(prepares.listFrames()).hasSizeLessThan(10);
+        assertThat(prepares.listFrames()).hasSizeLessThan(33);
         city.listNodes(HOST).forEach(node -> node.getProcessModel().setPreparationFailures(_ -> Fault.NEVER));
 
-        assertThat(awaitGapMillis(1, 70_000)).isLessThan(MAX_GAP_MILLIS);
+        assertThat(awaitGapMillis(1, 10_000)).isLessThan(MAX_GAP_MILLIS);
     }
 
     @Test

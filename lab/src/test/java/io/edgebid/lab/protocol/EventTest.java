@@ -382,7 +382,7 @@ class EventTest extends AbstractProtocolTest {
     }
 
     @Test
-    void submissionThatIsRefusedAfterItsPlacementIsNeverPending() {
+    void submissionWhoseHoldExpiresAfterItsPlacementIsPlacedAgain() {
         city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSites(HOST).startCity();
         FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
         var _ = city.startSubmit(ORIGIN, createTask(TASK).setForwardingMbps(5));
@@ -396,7 +396,10 @@ class EventTest extends AbstractProtocolTest {
 
         assertThat(listEventKinds(TASK))
                 .filteredOn(kind -> kind != EventKind.EVENT_KIND_HOST_UNREACHABLE)
-                .containsExactly(EVENT_KIND_PLACED, EVENT_KIND_REFUSED);
+                .startsWith(EVENT_KIND_PLACED, EventKind.EVENT_KIND_PENDING)
+                .containsSubsequence(EventKind.EVENT_KIND_PENDING, EVENT_KIND_PLACED, EventKind.EVENT_KIND_STARTED);
+        assertRunningAt(TASK, HOST);
+        city.cancelTask(ORIGIN, TASK);
         assertCommittedTaskCount(ORIGIN, 0);
     }
 }

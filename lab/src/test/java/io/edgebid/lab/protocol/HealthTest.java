@@ -19,6 +19,7 @@ import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
@@ -80,6 +81,22 @@ class HealthTest extends AbstractProtocolTest {
 
         city.advanceMillis(9000);
         assertThat(listQuarantineEvents(ORIGIN)).containsExactly(EVENT_KIND_QUARANTINED, EVENT_KIND_QUARANTINE_ENDED);
+    }
+
+    @Test
+    void quarantinedMachineTakesNoUpdateOfAWorkingTask() {
+        city = CityFixture.builder().addSites(ORIGIN).startCity();
+        quarantineBadMachine();
+        assertPlaced(city.submitTask(ORIGIN, createTask("running")), ORIGIN);
+        SubmitTask.Builder update =
+                SubmitTask.newBuilder().setSpec(createTask("running").setAcceleratorSlots(4));
+
+        Answer answer = city.callSite(ORIGIN, ClientRequest.newBuilder().setPutTask(update))
+                .getAnswer();
+
+        assertThat(answer.getCandidatesList())
+                .extracting(CandidateView::getReason)
+                .containsExactly(DECLINE_REASON_QUARANTINED);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Outcome;
@@ -10,6 +11,8 @@ import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -30,6 +33,7 @@ class UpdatePropertyTest {
     private static final List<String> SITES = List.of("origin", "host", "spare");
     private static final String ORIGIN = SITES.getFirst();
     private static final List<String> TASK_IDS = List.of("a", "b", "c");
+    private static final int MAX_SHORT_DURATION_MS = 5000;
 
     /** Each PUT has its own memory_mib. These are those of the last placed one, and of later ones without an answer. */
     private final Map<String, Set<Integer>> possibleSizesByTask = new HashMap<>();
@@ -37,6 +41,8 @@ class UpdatePropertyTest {
     private final Map<String, CompletableFuture<ClientReply>> openPuts = new HashMap<>();
     private CityFixture city;
     private SplittableRandom random;
+    /** Some PUTs have a short duration or a host, and preparations can fail. */
+    private boolean extended;
 
     static LongStream generateSeeds() {
         return LongStream.rangeClosed(Long.getLong("update.firstSeed", 1), Long.getLong("update.seeds", 20));
@@ -45,6 +51,17 @@ class UpdatePropertyTest {
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void taskEndsUpWithItsLastAcknowledgedSpecAndNothingLeaks(long seed) {
+        runSeed(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void completionsPinsAndFailedPreparationsDropNoAcknowledgedSpec(long seed) {
+        extended = true;
+        runSeed(seed);
+    }
+
+    private void runSeed(long seed) {
         random = new SplittableRandom(seed);
         CityFixture.Builder builder = CityFixture.builder();
         SITES.forEach(site -> builder.addSite(site, 3, 4));
@@ -61,13 +78,20 @@ class UpdatePropertyTest {
         // An owed move backs off for up to 64 s.
         city.advanceMillis(100_000);
 
-        city.assertSafety();
+        // The checker knows no versions, so it takes one that follows a completion for a rerun.
+        assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
+                .filteredOn(violation -> violation.rule().isSafety())
+                .allMatch(violation -> extended && violation.rule() == Rule.RUN_AFTER_COMPLETION);
         List<TaskView> running = new ArrayList<>();
         for (String id : TASK_IDS) {
             TaskView task = city.awaitReply(
                             city.startRequest(ORIGIN, ClientRequest.newBuilder().setGetTaskId(id)))
                     .getTask();
-            if (task.hasSpec() && task.getState() != TaskState.TASK_STATE_CANCELLED) {
+            if (task.getState() == TaskState.TASK_STATE_COMPLETED) {
+                assertThat(task.getSpec().getMemoryMib()).as("%s", task).isIn(possibleSizesByTask.get(id));
+                assertThat(task.getSpec().getDurationMs()).as("%s", task).isLessThan(MAX_SHORT_DURATION_MS);
+                assertThat(city.listRunningSites(id)).isEmpty();
+            } else if (task.hasSpec() && task.getState() != TaskState.TASK_STATE_CANCELLED) {
                 assertThat(task.getSpec().getMemoryMib()).as("%s", task).isIn(possibleSizesByTask.get(id));
                 assertThat(task.hasDelayedMove()).as("%s", task).isFalse();
                 assertThat(city.listRunningSites(id)).as("%s", task).containsExactly(task.getSite());
@@ -101,6 +125,9 @@ class UpdatePropertyTest {
     private void runStep(int step) {
         String id = TASK_IDS.get(random.nextInt(TASK_IDS.size()));
         String site = SITES.get(random.nextInt(SITES.size()));
+        if (extended && random.nextInt(10) == 0) {
+            setPreparationFailures(site, Timing.fromMillis(random.nextInt(1000)));
+        }
         switch (random.nextInt(18)) {
             case 0, 1, 2 -> sendRequest(ClientRequest.newBuilder().setOffloadTaskId(id));
             case 3 -> sendRequest(ClientRequest.newBuilder().setRecallTaskId(id));
@@ -127,14 +154,18 @@ class UpdatePropertyTest {
                 .setUplinkMbps(random.nextInt(1, 20))
                 .setForwardingMbps(3)
                 .setModel("model-" + random.nextInt(3));
+        if (extended && random.nextBoolean()) {
+            spec.setDurationMs(random.nextInt(1, MAX_SHORT_DURATION_MS));
+        }
+        SubmitTask.Builder submission = SubmitTask.newBuilder().setSpec(spec);
+        if (extended && random.nextInt(4) == 0) {
+            submission.setHost(SITES.get(random.nextInt(SITES.size())));
+        }
         Set<Integer> sizes = possibleSizesByTask.computeIfAbsent(id, _ -> new HashSet<>());
         sizes.add(memoryMib);
         openPuts.put(
                 id,
-                city.startRequest(
-                                ORIGIN,
-                                ClientRequest.newBuilder()
-                                        .setPutTask(SubmitTask.newBuilder().setSpec(spec)))
+                city.startRequest(ORIGIN, ClientRequest.newBuilder().setPutTask(submission))
                         .whenComplete((reply, _) -> {
                             if (reply != null && reply.hasAnswer()) {
                                 boolean placed = reply.getAnswer().getOutcome() == Outcome.OUTCOME_PLACED;
@@ -147,7 +178,12 @@ class UpdatePropertyTest {
         var _ = city.startRequest(ORIGIN, request);
     }
 
+    private void setPreparationFailures(String site, long delayNanos) {
+        city.listNodes(site).forEach(node -> node.getProcessModel().setPreparationFailures(_ -> delayNanos));
+    }
+
     private void repairFaults() {
+        SITES.forEach(site -> setPreparationFailures(site, Long.MAX_VALUE));
         city.healCuts();
         SITES.stream()
                 .flatMap(site -> city.listNodes(site).stream())

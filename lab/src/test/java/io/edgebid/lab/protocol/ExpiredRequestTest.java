@@ -1,0 +1,68 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.SubmitTask;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A request that has waited past its timeout, as in a paused node's socket, undoes no later one. */
+class ExpiredRequestTest extends AbstractUpdateTest {
+    @BeforeEach
+    void startTask() {
+        stateSize = 100;
+        startReadyTaskAt(ORIGIN, createTask(TASK));
+    }
+
+    @Test
+    void cancelAndDrainAreNotExecuted() {
+        ClientRequest.Builder drain =
+                ClientRequest.newBuilder().setDrain(DrainRequest.newBuilder().setDraining(true));
+
+        assertError(
+                sendWithAge(ClientRequest.newBuilder().setCancelTaskId(TASK), 20_000),
+                ErrorCode.ERROR_CODE_UNAVAILABLE);
+        assertError(sendWithAge(drain, 20_000), ErrorCode.ERROR_CODE_UNAVAILABLE);
+
+        assertRunningAt(TASK, ORIGIN);
+        assertThat(city.getSite(ORIGIN).getDrainState().getSite()).isFalse();
+    }
+
+    @Test
+    void lastRetryIsExecutedAndAnExpiredCopyGetsItsAnswer() {
+        ClientRequest.Builder cancellation =
+                ClientRequest.newBuilder().setIdempotencyKey("cancel").setCancelTaskId(TASK);
+
+        ClientReply reply = sendWithAge(cancellation, 2000);
+
+        assertThat(reply.hasTask()).isTrue();
+        assertThat(sendWithAge(cancellation, 20_000)).isEqualTo(reply);
+    }
+
+    @Test
+    void putOfTheOldVersionDoesNotDropAnAcknowledgedUpdate() {
+        assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
+
+        ClientReply reply = sendWithAge(
+                ClientRequest.newBuilder().setPutTask(SubmitTask.newBuilder().setSpec(createTask(TASK))), 10_000);
+        city.advanceMillis(5000);
+
+        assertRefused(reply.getAnswer(), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+        assertThat(getTask().getSpec().getModel()).isEqualTo("other");
+    }
+
+    private ClientReply sendWithAge(ClientRequest.Builder request, double ageMillis) {
+        CompletableFuture<ClientReply> reply = new CompletableFuture<>();
+        city.getNode(ORIGIN, WORKER)
+                .sendRequest(request.setAgeNanos(Timing.fromMillis(ageMillis)).build(), reply::complete);
+        return city.awaitReply(reply);
+    }
+}
