@@ -54,7 +54,7 @@ Longer batches saved a tenth of the processor time but no wait beyond the noise.
 
 A leader syncs on another thread, unless its commits are paced although its syncs average under 10 ms. Processor time is then short, and two more wake-ups
 cost more than the sync. The experiment synced on the loop from a burst's first commit, and this rule only once commits are slow; that difference was not measured.
-A follower syncs on the loop while its disk is that fast. So a sudden stall of a fast disk still blocks a follower or a busy leader once.
+A follower syncs on the loop while its disk is that fast. So a sudden stall of a fast disk still blocks a follower or a busy leader once. [That rule has since been removed](bug-stalled-follower-blocks-its-node.md).
 
 A follower acknowledges an entry, and a leader counts its own copy, only once it is durable. Withheld acknowledgements end with their term.
 Full collections and the installation of a snapshot still block the loop ([stalls](stalls.md)).

@@ -78,7 +78,7 @@ final class LocalNode {
     void loadState() {
         store.loadLog();
         store.discardSnapshotFile();
-        GroupFileRecord record = store.loadGroupRecord();
+        GroupFileRecord record = store.getGroupFile().loadRecord();
         fence = record.getFence();
         if (record.getCommitPoint().hasPosition()) {
             setCommitPoint(record.getCommitPoint());
@@ -173,7 +173,8 @@ final class LocalNode {
     }
 
     void leaveGroupIfExcluded() {
-        if (member != null && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
+        // Leaving waits for the append in progress. A later tick tries again.
+        if (member != null && !store.isDiskStalled() && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
             leaveGroup();
         }
     }
@@ -207,8 +208,14 @@ final class LocalNode {
         if (LogOrder.isNewer(candidate.getPosition(), commitPoint.getPosition())) {
             List<Member> previousVoters = commitPoint.getMembership().getVotersList();
             setCommitPoint(candidate);
-            if (!previousVoters.equals(candidate.getMembership().getVotersList())) {
+            if (previousVoters.equals(candidate.getMembership().getVotersList())) {
+                return;
+            }
+            if (voters.contains(id.index())) {
                 saveGroupRecord();
+            } else {
+                // This node may have been replaced because its disk has stalled.
+                store.getGroupFile().startSaving(createGroupRecord());
             }
         }
     }
@@ -222,12 +229,16 @@ final class LocalNode {
     }
 
     private void saveGroupRecord() {
-        store.saveGroupRecord(GroupFileRecord.newBuilder()
+        store.getGroupFile().saveRecord(createGroupRecord());
+    }
+
+    private GroupFileRecord createGroupRecord() {
+        return GroupFileRecord.newBuilder()
                 .setFence(fence)
                 .setCommitPoint(commitPoint)
                 .setSource(getLogSource())
                 .setSourcePosition(sourcePosition)
-                .build());
+                .build();
     }
 
     /** Sends to whichever incarnation {@code node} has. */

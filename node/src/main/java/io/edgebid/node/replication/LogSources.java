@@ -14,7 +14,7 @@ public final class LogSources {
 
     /** Returns false, and changes nothing, if {@code disk} has no replication state. */
     public static boolean markLog(Disk disk, LogSource source) throws IOException {
-        List<ByteString> records = WriteAheadLog.readRecords(disk, LogStore.GROUP_FILE);
+        List<ByteString> records = WriteAheadLog.readRecords(disk, GroupFile.FILE_NAME);
         if (records.isEmpty() && !disk.listFiles().contains(LogStore.LOG_FILE)) {
             return false;
         }
@@ -22,7 +22,7 @@ public final class LogSources {
                 .setSource(source)
                 .clearSourcePosition()
                 .build();
-        WriteAheadLog.replaceFile(disk, LogStore.GROUP_FILE, List.of(marked)).close();
+        WriteAheadLog.replaceFile(disk, GroupFile.FILE_NAME, List.of(marked)).close();
         return true;
     }
 }

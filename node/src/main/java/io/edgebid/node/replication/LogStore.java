@@ -23,21 +23,16 @@ import org.jspecify.annotations.Nullable;
  * incarnation outlives its process.
  *
  * <p>The file {@code log} holds {@code LogFileRecord}s: the position and membership of the snapshot, its chunks, and
- * then one record of entries per sync. The file {@code group} holds one {@code GroupFileRecord}: the latest fence and
- * commit point.
+ * then one record of entries per sync. The rest is in the {@link GroupFile}.
  */
 final class LogStore {
     static final String LOG_FILE = "log";
-    static final String GROUP_FILE = "group";
     private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
-    /** On a busy host, the wake-ups of another thread would delay a sync about this long. */
-    private static final long FAST_SYNC_NANOS = 10_000_000;
-
-    private static final int AVERAGED_SYNC_COUNT = 8;
 
     private final Disk disk;
     private final EventLoop loop;
+    private final GroupFile groupFile;
     /** The stored snapshot's membership, then the result of each stored change. */
     private final List<Membership> memberships = new ArrayList<>();
 
@@ -60,9 +55,7 @@ final class LogStore {
     private long entryBytes;
     private int slowSyncCount;
     private long lastSyncNanos;
-    private long averageSyncNanos;
     private long totalSyncNanos;
-    private boolean commitsSlow;
 
     /** A snapshot and the entries after it. */
     record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
@@ -70,6 +63,7 @@ final class LogStore {
     LogStore(Disk disk, EventLoop loop) {
         this.disk = disk;
         this.loop = loop;
+        this.groupFile = new GroupFile(disk, loop);
     }
 
     StoredLog loadLog() {
@@ -154,7 +148,6 @@ final class LogStore {
         nextIndex = Math.min(nextIndex, truncationIndex);
         lastSyncNanos = loop.nanoTime() - append.getStartNanos();
         totalSyncNanos += lastSyncNanos;
-        averageSyncNanos += (lastSyncNanos - averageSyncNanos) / AVERAGED_SYNC_COUNT;
         slowSyncCount = lastSyncNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
         append = null;
     }
@@ -333,20 +326,8 @@ final class LogStore {
         }
     }
 
-    GroupFileRecord loadGroupRecord() {
-        try {
-            return GroupFileRecord.parseFrom(ByteString.copyFrom(WriteAheadLog.readRecords(disk, GROUP_FILE)));
-        } catch (IOException e) {
-            throw describeFailure(disk, "read", e);
-        }
-    }
-
-    void saveGroupRecord(GroupFileRecord record) {
-        try {
-            WriteAheadLog.replaceFile(disk, GROUP_FILE, List.of(record)).close();
-        } catch (IOException e) {
-            throw describeFailure(disk, "write", e);
-        }
+    GroupFile getGroupFile() {
+        return groupFile;
     }
 
     static UncheckedIOException describeFailure(Disk disk, String action, IOException cause) {
@@ -366,15 +347,6 @@ final class LogStore {
 
     boolean needsCompaction(long minBytes) {
         return file != null && rewrite == null && entryBytes > Math.max(minBytes, snapshotBytes);
-    }
-
-    void setCommitsSlow(boolean slow) {
-        commitsSlow = slow;
-    }
-
-    /** A follower has nothing to do during a fast sync, and a busy leader would wait longer for another thread. */
-    boolean shouldSyncOnLoop(boolean leader) {
-        return (!leader || commitsSlow) && append == null && averageSyncNanos < FAST_SYNC_NANOS;
     }
 
     boolean isDiskSlow() {

@@ -30,14 +30,9 @@ final class LogWriter {
         this.store = local.getStore();
     }
 
-    /** Entries that arrive during a sync share the next one. */
+    /** Never blocks, since any sync may stall. Entries that arrive during one share the next. */
     void startSaving() {
-        if (store.shouldSyncOnLoop(node.state().leaderState() != null) && acknowledgements.isEmpty()) {
-            member.saveLog();
-        } else {
-            member.runIfOpen(
-                    () -> store.startSaving(member.getGroup(), node.state().log(), this::handleSaved));
-        }
+        member.runIfOpen(() -> store.startSaving(member.getGroup(), node.state().log(), this::handleSaved));
     }
 
     /** Replaces MicroRaft's task, which would count the leader's whole log as durable. */

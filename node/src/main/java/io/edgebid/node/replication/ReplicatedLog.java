@@ -30,9 +30,6 @@ public interface ReplicatedLog extends Quorum {
     /** Returns how long the syncs of appended entries have taken since this process started. */
     long getTotalSyncNanos();
 
-    /** Slow commits on a fast disk show a shortage of processor time, in which a leader syncs on the event loop. */
-    void setCommitsSlow(boolean slow);
-
     /**
      * Appends an entry while leading. {@code onCommitted} runs once the entry is durable on a quorum and applied here.
      * If an append fails, no later append of the same leadership commits, and {@link Replica#onLeadershipLost} follows.

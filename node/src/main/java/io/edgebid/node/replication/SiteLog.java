@@ -133,11 +133,6 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
-    public void setCommitsSlow(boolean slow) {
-        local.getStore().setCommitsSlow(slow);
-    }
-
-    @Override
     public long getTotalSyncNanos() {
         return local.getStore().getTotalSyncNanos();
     }

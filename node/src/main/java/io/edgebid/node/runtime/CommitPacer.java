@@ -34,7 +34,7 @@ final class CommitPacer {
         }
     }
 
-    boolean isPacing() {
+    private boolean isPacing() {
         return LATENCIES_PER_INTERVAL * latencyNanos >= MIN_INTERVAL;
     }
 }

@@ -112,7 +112,6 @@ final class LeaderRuntime {
             return;
         }
         context.setTotalSyncNanos(log.getTotalSyncNanos());
-        log.setCommitsSlow(pacer.isPacing());
         context.setNextCommitNanos(pacer.getNextNanos());
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
