@@ -97,7 +97,10 @@ final class GroupRecovery {
                 nodes.stream().filter(node -> !isPresent(node)).toList();
         nodes.removeAll(missingNodes);
         if (!isFounder() || isBlocked(missingNodes, disks, nowNanos)) {
-            proposer = null;
+            // A node is silent while it syncs the fence, and another fence would only silence it again.
+            if (!isFounder() || missingNodes.isEmpty()) {
+                proposer = null;
+            }
             stallStartNanos = nowNanos;
             return;
         }

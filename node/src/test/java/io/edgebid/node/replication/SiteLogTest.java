@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -173,6 +174,20 @@ class SiteLogTest {
 
         assertThat(leader.replica.leading).isTrue();
         site.runUntil(20, () -> leader.replica.inFlightCount == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1200", "1, 3000", "3, 600", "3, 1200"})
+    void recoversFromARestartOnSlowDisks(int slowCount, int syncMillis) {
+        awaitIdleLeader();
+        site.commitEntries(3, 0);
+        site.nodes.forEach(SimulatedNode::crash);
+
+        for (int index = 0; index < 3; index++) {
+            site.restartNode(index).syncNanos = index >= 3 - slowCount ? syncMillis * MILLISECOND : 0;
+        }
+
+        site.runUntil(20_000, () -> site.findLeader().isPresent());
     }
 
     @Test
