@@ -247,7 +247,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     /** Calls {@code onMeasured} at once if this node leads its site, and otherwise never. */
     public void measureSite(Consumer<SiteStatistics> onMeasured) {
         deliverIfLeading(controller -> onMeasured.accept(SiteStatistics.measureLedger(
-                controller.describeSite(), getOwnSite().machines(), replica.getLedger(), loop.nanoTime())));
+                controller.describeSite(), getOwnSite(), replica.getLedger(), loop.nanoTime())));
     }
 
     public List<Assignment> listRunningAssignments() {

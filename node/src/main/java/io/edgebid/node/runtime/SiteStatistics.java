@@ -1,5 +1,6 @@
 package io.edgebid.node.runtime;
 
+import io.edgebid.core.model.Site;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.ReservationTable;
@@ -33,8 +34,9 @@ public record SiteStatistics(
         int holdCount,
         double oldestHoldAgeSeconds,
         long changeCount) {
-    /** Sums each machine's rows again, so that an error in the totals that admission uses would be visible. */
-    static SiteStatistics measureLedger(SiteView view, List<Machine> machines, Ledger ledger, long nowNanos) {
+    /** Sums each machine's rows again, so that an error in the totals that admission uses would be visible. Only {@code site} has the capacity after a reload. */
+    static SiteStatistics measureLedger(SiteView view, Site site, Ledger ledger, long nowNanos) {
+        List<Machine> machines = site.machines();
         ReservationTable reservations = ledger.getReservations();
         Map<Integer, List<Reservation>> holdsByMachine =
                 reservations.listHolds().stream().collect(Collectors.groupingBy(Reservation::getMachine));
@@ -64,7 +66,7 @@ public record SiteStatistics(
                 maxSlotRatio,
                 maxMemoryRatio,
                 computeRatio(
-                        capacity.getReserved().uplinkMbps(), capacity.getTotal().uplinkMbps()),
+                        capacity.getReserved().uplinkMbps(), site.uplinkMbps()),
                 liveTaskCount - pendingTaskCount,
                 pendingTaskCount,
                 reservations.getHoldCount(),

@@ -44,6 +44,15 @@ class SiteStatisticsTest {
     }
 
     @Test
+    void usesTheUplinkOfTheCurrentDirectory() {
+        ledger.apply(createRecord(1, ReservationState.RESERVATION_STATE_CONFIRMED), 0);
+        Site lowered = new Site("a", "", 4, site.machines());
+
+        assertThat(SiteStatistics.measureLedger(SiteView.getDefaultInstance(), lowered, ledger, 0).uplinkRatio())
+                .isEqualTo(1.5);
+    }
+
+    @Test
     void reportsTheAgeOfTheOldestHold() {
         assertThat(measureLedger(500).oldestHoldAgeSeconds()).isZero();
 
@@ -55,7 +64,7 @@ class SiteStatisticsTest {
 
     private SiteStatistics measureLedger(double nowMs) {
         return SiteStatistics.measureLedger(
-                SiteView.getDefaultInstance(), site.machines(), ledger, Timing.fromMillis(nowMs));
+                SiteView.getDefaultInstance(), site, ledger, Timing.fromMillis(nowMs));
     }
 
     private static LedgerRecord createRecord(int id, ReservationState state) {
