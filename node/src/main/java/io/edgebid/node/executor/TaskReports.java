@@ -87,10 +87,13 @@ final class TaskReports {
     private void handleReady(String reportedEndpoint) {
         if (!reportedEndpoint.isEmpty() && !reportedEndpoint.matches(ProcessExecutorConfig.ENDPOINT_PATTERN)) {
             listener.logLine("report ignored: an endpoint must have at most 256 ASCII characters and no space");
-        } else if (!hasReportedReady) {
-            if (!reportedEndpoint.isEmpty()) {
-                endpoint = listener.toPublicEndpoint(reportedEndpoint);
-            }
+            return;
+        }
+        if (!reportedEndpoint.isEmpty()) {
+            endpoint = listener.toPublicEndpoint(reportedEndpoint);
+        }
+        // The worker's next step finds a later endpoint, which limits the statuses that a task can cause.
+        if (!hasReportedReady) {
             listener.onReady();
             hasReportedReady = true;
         }

@@ -40,14 +40,17 @@ class ProcessOutputTest {
     }
 
     @Test
-    void takesTheEndpointOfTheFirstValidReadyReport() {
+    void takesTheLatestValidEndpoint() {
         output.readLines(
                 ByteString.copyFromUtf8("edgebid:ready standard-error\n").newInput(), null);
         readReports("edgebid:ready two words\n");
         assertThat(getProgress().endpoint()).isEqualTo("host:7500");
 
-        readReports("edgebid:ready rtsp://host/first\r\nedgebid:ready rtsp://host/second\n");
+        readReports("edgebid:ready\nedgebid:ready rtsp://host/first\r\n");
         assertThat(getProgress().endpoint()).isEqualTo("rtsp://host/first");
+
+        readReports("edgebid:ready rtsp://host/second\nedgebid:ready\nedgebid:ready two words\n");
+        assertThat(getProgress().endpoint()).isEqualTo("rtsp://host/second");
     }
 
     @Test
