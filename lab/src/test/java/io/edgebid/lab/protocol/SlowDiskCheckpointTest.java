@@ -61,7 +61,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         List<String> taskIds = submitTasks(16, stalled);
         frozenTaskIds = taskIds.subList(0, 12);
         city.advanceMillis(12_000);
-        stalled.stallDisk(STALL_NANOS);
+        stallBlobWrites(stalled);
         city.advanceMillis(8000);
 
         for (String taskId : frozenTaskIds) {
@@ -77,7 +77,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         startTaskAtOrigin();
         awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 2000);
         city.advanceMillis(10_000);
-        city.getLeader(ORIGIN).stallDisk(STALL_NANOS);
+        stallBlobWrites(city.getLeader(ORIGIN));
         city.advanceMillis(30_000);
 
         awaitNextExecution(() -> city.listNodes(HOST).forEach(SimulatedNode::cutPower), 15_000);
@@ -169,6 +169,18 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                 .isNotEmpty()
                 .allSatisfy(id -> assertThat(states.listExecutions(id)).hasSize(2));
         return lostIds;
+    }
+
+    /** Only a blob's write syncs the directory, so the node's log is not affected and it keeps its role. */
+    private void stallBlobWrites(SimulatedNode node) {
+        city.getSimulation().addListener(new SimulationListener() {
+            @Override
+            public void onDiskOperation(NodeId id, MemoryDisk.Operation operation, boolean completed) {
+                if (id.equals(node.getId()) && operation == MemoryDisk.Operation.SYNC_DIRECTORY) {
+                    node.stallDisk(completed ? 0 : STALL_NANOS);
+                }
+            }
+        });
     }
 
     /** Makes each later sync of the node take {@code durationMillis}. */

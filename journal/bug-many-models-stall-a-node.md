@@ -1,0 +1,7 @@
+# Many models stalled a node
+
+Found by a model that tested under load from outside. With 19,000 simulated tasks, each with its own model name of 256 bytes, a node stalled for up to 2.3 s and its site changed leaders 11 times.
+
+Each start compared every model of its machine with every task, at the worker and again at the leader. `MachineMemory` and `CachePlanner` now group the tasks by model first.
+
+TIMING The run on real processes was not repeated, and no test guards this, since only a timed one could.
