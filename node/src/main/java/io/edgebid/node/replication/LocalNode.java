@@ -174,7 +174,9 @@ final class LocalNode {
 
     void leaveGroupIfExcluded() {
         // Leaving waits for the append in progress. A later tick tries again.
-        if (member != null && !store.isDiskStalled() && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
+        if (member != null
+                && !store.isDiskStalled()
+                && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
             leaveGroup();
         }
     }

@@ -3,7 +3,6 @@ package io.edgebid.node.replication;
 import com.google.protobuf.ByteString;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
-import io.edgebid.node.proto.GroupFileRecord;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogFileRecord;
 import io.edgebid.node.proto.LogPosition;

@@ -1,12 +1,12 @@
 package io.edgebid.node.runtime;
 
-import io.edgebid.core.model.Site;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -65,8 +65,7 @@ public record SiteStatistics(
                 view,
                 maxSlotRatio,
                 maxMemoryRatio,
-                computeRatio(
-                        capacity.getReserved().uplinkMbps(), site.uplinkMbps()),
+                computeRatio(capacity.getReserved().uplinkMbps(), site.uplinkMbps()),
                 liveTaskCount - pendingTaskCount,
                 pendingTaskCount,
                 reservations.getHoldCount(),

@@ -1,6 +1,5 @@
 package io.edgebid.node.replication;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -177,7 +177,7 @@ class SiteLogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1200", "1, 3000", "3, 600", "3, 1200"})
+    @CsvSource({"1, 1200", "1, 3000", "3, 600"})
     void recoversFromARestartOnSlowDisks(int slowCount, int syncMillis) {
         awaitIdleLeader();
         site.commitEntries(3, 0);

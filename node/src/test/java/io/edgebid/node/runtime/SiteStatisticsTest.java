@@ -48,7 +48,8 @@ class SiteStatisticsTest {
         ledger.apply(createRecord(1, ReservationState.RESERVATION_STATE_CONFIRMED), 0);
         Site lowered = new Site("a", "", 4, site.machines());
 
-        assertThat(SiteStatistics.measureLedger(SiteView.getDefaultInstance(), lowered, ledger, 0).uplinkRatio())
+        assertThat(SiteStatistics.measureLedger(SiteView.getDefaultInstance(), lowered, ledger, 0)
+                        .uplinkRatio())
                 .isEqualTo(1.5);
     }
 
@@ -63,8 +64,7 @@ class SiteStatisticsTest {
     }
 
     private SiteStatistics measureLedger(double nowMs) {
-        return SiteStatistics.measureLedger(
-                SiteView.getDefaultInstance(), site, ledger, Timing.fromMillis(nowMs));
+        return SiteStatistics.measureLedger(SiteView.getDefaultInstance(), site, ledger, Timing.fromMillis(nowMs));
     }
 
     private static LedgerRecord createRecord(int id, ReservationState state) {
