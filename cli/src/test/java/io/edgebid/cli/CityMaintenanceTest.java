@@ -41,10 +41,11 @@ class CityMaintenanceTest {
     private RunningCity city;
 
     @Test
-    void refusesASecondRemovalWhileTheFirstIsNotLive() throws IOException {
+    void refusesEachRemovalWhileTheOtherMachinesHaveNoQuorum() throws IOException {
         city = new RunningCity(directory, 5, "127.0.0.1");
         editInventory(".*index: 1,.*\n", "");
-        city.runInit(0, "");
+        assertThat(city.runInit(2, "")).contains("this change could cost site a its quorum");
+        city.runInit(0, "--force");
         CityState expected = city.readState();
         editInventory(".*index: 2,.*\n", "");
 

@@ -1,5 +1,7 @@
 package io.edgebid.install;
 
+import java.util.function.Predicate;
+
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.Site;
 import io.edgebid.install.Inventory.Member;
@@ -10,8 +12,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses to revoke a machine while an earlier revocation at its site is not live. The generated files would carry both,
- * and cut off two voters at once.
+ * Refuses to revoke a machine unless those that stay have a quorum. An earlier revocation at the site must be live too, or the
+ * generated files would carry both, and cut off two voters at once.
  */
 record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
     private static final int QUORUM_SIZE = Site.VOTER_COUNT / 2 + 1;
@@ -23,28 +25,27 @@ record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
             List<Member> remaining = members.stream()
                     .filter(member -> !revoked.contains(member.getName()))
                     .toList();
-            if (remaining.size() < members.size()
-                    && !revoked.containsAll(survey.state().listEverRevoked(site.id()))) {
+            if (remaining.size() < members.size()) {
                 checkRemaining(site.id(), remaining);
             }
         }
     }
 
     private void checkRemaining(String siteId, List<Member> remaining) throws IOException {
-        List<MachineStatus> statuses =
-                survey.pollMachines(remaining, MachineStatus::hasLatestSecrets, MachineSurvey.RELOAD_TIMEOUT);
+        boolean hasEarlierRevocation = !revoked.containsAll(survey.state().listEverRevoked(siteId));
+        Predicate<MachineStatus> isCurrent = status -> !hasEarlierRevocation || status.hasLatestSecrets();
+        List<MachineStatus> statuses = survey.pollMachines(remaining, isCurrent, MachineSurvey.RELOAD_TIMEOUT);
         List<String> voters = statuses.stream()
-                .filter(status -> status.hasLatestSecrets() && isReadyVoter(status.node()))
+                .filter(status -> isCurrent.test(status) && isReadyVoter(status.node()))
                 .map(MachineStatus::machine)
                 .toList();
         if (voters.size() < QUORUM_SIZE) {
-            throw new IllegalArgumentException(
-                    "the previous change of site " + siteId + " is not live, so this one could"
-                            + " cost its quorum: " + QUORUM_SIZE
-                            + " of the machines that stay must be ready voters with their latest"
-                            + " files, got " + voters
-                            + "; copy the files and wait for 'edgebid city status', or pass --force if"
-                            + " the site is not running");
+            String problem = hasEarlierRevocation
+                    ? "the previous change of site " + siteId + " is not live, so this one could cost its quorum"
+                    : "this change could cost site " + siteId + " its quorum";
+            throw new IllegalArgumentException(problem + ": " + QUORUM_SIZE
+                    + " of the machines that stay must be ready voters with their latest files, got " + voters
+                    + "; copy the files and wait for 'edgebid city status', or pass --force if the site is not running");
         }
     }
 

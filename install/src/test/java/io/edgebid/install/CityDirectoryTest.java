@@ -60,7 +60,7 @@ class CityDirectoryTest {
 
     @Test
     void removalKeepsOtherIndexesAndRevokesTheCertificatePermanently() throws IOException {
-        applyInventory(TEXT.replaceAll(".*a1.test.*\n", ""));
+        forceInventory(TEXT.replaceAll(".*a1.test.*\n", ""));
         assertThat(readDirectory().toDirectory().getSite("a").listNodes()).containsExactly(0, 2, 3);
         assertThat(city.root().resolve("machines/a.1")).doesNotExist();
 
@@ -102,7 +102,7 @@ class CityDirectoryTest {
     void everySiteLearnsOfTheRemovalOfAnAddedMachineAndOfTheReuseOfItsIndex() throws IOException {
         applyInventory(addMachine(TEXT, "a", 4));
 
-        assertThat(applyInventory(TEXT).changed()).contains("b.0");
+        assertThat(forceInventory(TEXT).changed()).contains("b.0");
         assertThat(readDirectory("b.0").toDirectory().getSite("a").isAppendedIndex(4))
                 .isFalse();
 
@@ -115,7 +115,7 @@ class CityDirectoryTest {
     void everySiteLearnsThatAnAddedMachinesCertificateIsRevoked() throws IOException {
         applyInventory(addMachine(TEXT, "a", 4));
 
-        applyInventory(addMachine(TEXT, "a", 4), "a.4");
+        forceInventory(addMachine(TEXT, "a", 4), "a.4");
 
         assertThat(readDirectory("b.0").parsePeers().get(new NodeId("a", 4)).minCertificateGeneration())
                 .isEqualTo(1);
@@ -260,6 +260,14 @@ class CityDirectoryTest {
     private InventoryChange applyInventory(String text, String... replaced) throws IOException {
         return city.applyInventory(
                 Inventory.read(Files.writeString(directory.resolve("city.yaml"), text)), Set.of(replaced), Set.of());
+    }
+
+    /** A revocation needs it, since no machine runs. */
+    private InventoryChange forceInventory(String text, String... replaced) throws IOException {
+        return city.applyInventory(
+                Inventory.read(Files.writeString(directory.resolve("city.yaml"), text)),
+                Set.of(replaced),
+                Set.of(CityDirectory.Option.FORCE));
     }
 
     private DirectoryFile readDirectory() {

@@ -66,7 +66,7 @@ class RestoreTest {
         }
 
         Stream.concat(originsByTask.keySet().stream(), Stream.of("lost-0", "lost-1"))
-                .forEach(taskId -> assertTokensRise(taskId, removesSite));
+                .forEach(this::assertTokensRise);
         assertOnlyRunningTasksAreCommitted();
     }
 
@@ -153,7 +153,7 @@ class RestoreTest {
         assertThat(early.hasSite()).as("a report of free capacity").isFalse();
         assertThat(city.listRunningSites("from-b")).hasSize(1);
         assertThat(city.listRunningSites("from-" + RESTORED)).hasSize(backupHasTasks ? 1 : 0);
-        List.of("from-b", "from-" + RESTORED).forEach(taskId -> assertTokensRise(taskId, true));
+        List.of("from-b", "from-" + RESTORED).forEach(this::assertTokensRise);
     }
 
     private void startCity(int seed) {
@@ -199,9 +199,15 @@ class RestoreTest {
                         .isTrue();
             }
         }
+        // Any pair of the sites may be an origin and its host, with the restored one as either or as their witness.
+        int cutIndex = random.nextInt(SITES.size());
+        city.cutLink(SITES.get(cutIndex), SITES.get((cutIndex + 1) % SITES.size()));
+        city.advanceMillis(random.nextInt(12_000));
         for (SimulatedNode node : city.listNodes(RESTORED)) {
             node.restoreBackup();
         }
+        city.advanceMillis(random.nextInt(20_000));
+        city.healCuts();
         city.advanceMillis(20_000);
     }
 
@@ -214,7 +220,7 @@ class RestoreTest {
         });
     }
 
-    private void assertTokensRise(String taskId, boolean exclusive) {
+    private void assertTokensRise(String taskId) {
         List<Execution> executions = city.listExecutions(taskId).stream()
                 .sorted(Comparator.comparingLong(Execution::startUs))
                 .toList();
@@ -223,10 +229,8 @@ class RestoreTest {
                 .map(Execution::fencingToken)
                 .isSorted()
                 .doesNotHaveDuplicates();
-        if (exclusive) {
             assertThat(executions.stream().flatMap(execution -> Stream.of(execution.startUs(), execution.endUs())))
                     .as("starts and ends of %s", taskId)
                     .isSorted();
-        }
     }
 }
