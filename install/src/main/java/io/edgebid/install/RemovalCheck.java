@@ -1,7 +1,5 @@
 package io.edgebid.install;
 
-import java.util.function.Predicate;
-
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.Site;
 import io.edgebid.install.Inventory.Member;
@@ -9,6 +7,7 @@ import io.edgebid.install.MachineSurvey.MachineStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +42,10 @@ record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
             String problem = hasEarlierRevocation
                     ? "the previous change of site " + siteId + " is not live, so this one could cost its quorum"
                     : "this change could cost site " + siteId + " its quorum";
-            throw new IllegalArgumentException(problem + ": " + QUORUM_SIZE
-                    + " of the machines that stay must be ready voters with their latest files, got " + voters
-                    + "; copy the files and wait for 'edgebid city status', or pass --force if the site is not running");
+            throw new IllegalArgumentException(
+                    problem + ": " + QUORUM_SIZE
+                            + " of the machines that stay must be ready voters with their latest files, got " + voters
+                            + "; copy the files and wait for 'edgebid city status', or pass --force if the site is not running");
         }
     }
 

@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.lease.UnlistedMembers;
 import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
@@ -61,7 +62,7 @@ public final class SiteController {
      *
      * @param inherited the last notice with peer summaries that this node had from an earlier leader
      * @param leaderContactNanos when this node last heard an earlier leader
-     * @param unixMillisClock labels events, and affects no decision
+     * @param unixMillisClock labels events, and raises the epochs after a restart of the site
      */
     public SiteController(
             LeaderContext context,
@@ -73,6 +74,11 @@ public final class SiteController {
         this.context = context;
         this.quorum = quorum;
         this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
+        if (leaderContactNanos == Timing.NEVER && context.getLedger().getGroupEpoch() > 0) {
+            // A rollback of whole disks looks like this restart of the site, and may have used the next fencing tokens.
+            long minimumEpoch = Math.max(0, GroupEpochs.countTicks(unixMillisClock.getAsLong()));
+            context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(minimumEpoch));
+        }
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);

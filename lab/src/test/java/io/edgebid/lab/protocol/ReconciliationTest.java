@@ -196,6 +196,21 @@ class ReconciliationTest extends AbstractRepairTest {
         assertExecutionsInTurn(expectedSites.toArray(String[]::new));
     }
 
+    @Test
+    void tokensRiseThroughARollbackOfEveryDiskWithoutAMark() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.advanceMillis(2000);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::backUpDisk);
+        restartSite(ORIGIN);
+        city.advanceMillis(10_000);
+
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.STALE));
+        city.advanceMillis(10_000);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN, ORIGIN);
+    }
+
     private void recoverFromLastVoter(String site) {
         stopSite(site);
         SimulatedNode survivor = city.getNode(site, 2);

@@ -229,8 +229,8 @@ class RestoreTest {
                 .map(Execution::fencingToken)
                 .isSorted()
                 .doesNotHaveDuplicates();
-            assertThat(executions.stream().flatMap(execution -> Stream.of(execution.startUs(), execution.endUs())))
-                    .as("starts and ends of %s", taskId)
-                    .isSorted();
+        assertThat(executions.stream().flatMap(execution -> Stream.of(execution.startUs(), execution.endUs())))
+                .as("starts and ends of %s", taskId)
+                .isSorted();
     }
 }
