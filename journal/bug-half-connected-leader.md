@@ -16,6 +16,7 @@ A worker that has missed a renewal probes the voters. If the leader stays silent
 A leader that has had no envelope for 1 s, but gets one through a follower from a site that does not hear it, hands over to that follower (`UplinkMonitor`).
 
 Handing over whenever peers are silent was rejected: a dead standby or a cut of the whole site would cause a failover, and restart the timers that recoveries depend on.
+A site that has lost all its disks also gets only relayed envelopes at first, which echo a higher term than its own. Those do not count.
 Relaying through a follower would leave the other side addressing a leader that it cannot reach.
 
 ## Test

@@ -19,6 +19,8 @@ For one silent site, all the others revoke instead. Two silent sites could be a 
 `Reconciler` blocks every start until then, and until the workers run only what the ledger names. A forced recovery takes the same path.
 
 What failed: dropping a guest's reservation at once freed capacity under an execution that still had its lease (random seed 39). A running guest is now released as usual.
+My first version also let the waiting origin place tasks, and only withheld its own grant. A model that attacked the fix showed that the witnesses then granted the new lease, for 20 s of overlap.
+It now sends no confirm while it waits.
 Waiting for the hosts to report each stop was not built, since the end of a lease kills a process however slowly it stops.
 
 ## Test

@@ -53,7 +53,13 @@ class SiteRestoreTest {
         Files.createDirectory(directory.resolve("backup"));
         copyMachines("data", "backup", MACHINES);
         startSite();
-        assertThat(recordFencingToken()).as("a restart is no restore").isEqualTo(10_002);
+        assertThat(recordFencingToken()).isGreaterThan(10_001);
+        for (int node = 0; node < MACHINES.size(); node++) {
+            assertThat(city.getConfigFile(node).resolveSibling("command.log"))
+                    .content()
+                    .as("a restart is no restore")
+                    .doesNotContain("is a copy", "may lack");
+        }
         moveTask();
 
         stopSite();

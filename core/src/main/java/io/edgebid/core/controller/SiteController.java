@@ -10,6 +10,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
+import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.BlobReport;
 import io.edgebid.core.proto.CommitteeStatus;
@@ -130,10 +131,14 @@ public final class SiteController {
         components.workers.getCommittees().setUnlistedMembers(members);
     }
 
-    /** Returns whether a reply of the site is long overdue. */
+    /** Returns whether a reply of the site is overdue, and not because it still follows a term that this site has lost. */
     public boolean isUnanswered(String site) {
-        return context.getDirectory().containsSite(site)
-                && components.peers.getPeer(site).getSilenceNanos(context.getNowNanos()) >= Timing.REPLY_TIMEOUT;
+        if (!context.getDirectory().containsSite(site)) {
+            return false;
+        }
+        Peer peer = components.peers.getPeer(site);
+        return peer.getSilenceNanos(context.getNowNanos()) >= Timing.REPLY_TIMEOUT
+                && peer.getEchoTerm() <= context.getLedger().getTerm();
     }
 
     public void handleBlobReport(int node, BlobReport report, long nowNanos) {
@@ -265,7 +270,9 @@ public final class SiteController {
         components.grantor.tick(components.origin);
         endTransaction();
         components.origin.getDriver().tick(this::endTransaction);
-        components.planner.tick(this::endTransaction);
+        if (!context.isReconciling()) {
+            components.planner.tick(this::endTransaction);
+        }
         components.evictions.tick();
         components.evacuator.tick(this::endTransaction);
         components.drainer.tick(this::endTransaction);

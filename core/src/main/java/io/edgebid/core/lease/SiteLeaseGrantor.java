@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
-import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LeaseRequest;
@@ -108,10 +107,7 @@ public final class SiteLeaseGrantor {
         return generation != null && generation.getOriginLeaseId() != placement.getOriginLeaseId();
     }
 
-    /**
-     * Returns a grant to send with the current output, or null if the host has no generation in force. While this site
-     * reconciles, the grant has no start, so nothing runs under it.
-     */
+    /** Returns a grant to send with the current output, or null if the host has no generation in force. */
     public @Nullable LeaseGrant createGrant(String host) {
         Generation generation = context.getLedger().findGrantedGeneration(host);
         if (generation == null || generation.getRevoked()) {
@@ -121,7 +117,7 @@ public final class SiteLeaseGrantor {
         HostMonitor monitor = getMonitor(host);
         return LeaseGrant.newBuilder()
                 .setLease(toLeaseId(generation))
-                .setStart(context.isReconciling() ? LeaderTime.getDefaultInstance() : monitor.recordGrant())
+                .setStart(monitor.recordGrant())
                 .setOriginLeaseId(
                         generation.getOriginLeaseId() != 0 && monitor.tryGrantOriginLease()
                                 ? generation.getOriginLeaseId()

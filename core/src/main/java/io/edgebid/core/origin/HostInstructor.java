@@ -101,7 +101,11 @@ final class HostInstructor {
         return context.isLocal(site) || peers.getPeer(site).hasFormat(formatVersion);
     }
 
+    /** No task starts anywhere without this message, so it waits while this site reconciles. */
     void sendConfirm(TaskRecord task) {
+        if (context.isReconciling()) {
+            return;
+        }
         String host = task.getPlacement().getSite();
         Confirm.Builder confirm = Confirm.newBuilder()
                 .setAttempt(Placements.toAttempt(task.getSpec().getId(), task.getPlacement()))

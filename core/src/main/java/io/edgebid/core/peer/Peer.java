@@ -26,6 +26,7 @@ public final class Peer {
     private long radiusNanos;
     private int formatVersion;
     private long historyId;
+    private long echoTerm;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
     private long receiptNanos = Timing.NEVER;
     private long unansweredSinceNanos = Timing.NEVER;
@@ -100,6 +101,11 @@ public final class Peer {
     /** Returns 0 unless the site has said that it has lost entries, as in a restore. */
     public long getHistoryId() {
         return historyId;
+    }
+
+    /** Returns the latest term of this site that the peer has heard. */
+    public long getEchoTerm() {
+        return echoTerm;
     }
 
     int getFormatVersion() {
@@ -181,6 +187,7 @@ public final class Peer {
             gapReported = envelope.getGapSeen();
             formatVersion = envelope.getFormatVersion();
             historyId = envelope.getHistoryId();
+            echoTerm = envelope.getEcho().getTerm();
             radiusNanos = envelope.getRadiusNanos();
             latestTime = sent;
             receiptNanos = nowNanos;

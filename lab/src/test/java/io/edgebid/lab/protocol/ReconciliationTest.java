@@ -67,6 +67,32 @@ class ReconciliationTest extends AbstractRepairTest {
         assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
     }
 
+    /** The backup's host hands the task back at once, and has room and witnesses for it. */
+    @Test
+    void waitingOriginStartsNothingAtAnotherSite() throws IOException {
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSites(HOST, "later")
+                .addSite("first", 3, 0)
+                .addSite("second", 3, 0)
+                .startCity();
+        submitToHost();
+        backUpSite(ORIGIN);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        stopSite(ORIGIN);
+        stopSite("second");
+        city.cutLink(ORIGIN, "later");
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(30_000);
+        assertExecutionsInTurn(HOST, "later");
+
+        restartSite("second");
+        city.advanceMillis(15_000);
+        assertExecutionsInTurn(HOST, "later", HOST);
+    }
+
     @Test
     void sitesThatAreRestoredTogetherDoNotWaitForEachOther() throws IOException {
         startCity(WITNESS);

@@ -109,13 +109,18 @@ class RestoreTest {
         startCity(1);
         SimulatedNode voter = city.getNode(RESTORED, 0);
         voter.backUpDisk();
-        long expectedToken = city.submitTask(RESTORED, createTask("later")).getFencingToken();
+        city.submitTask(RESTORED, createTask("later"));
+        CityFixture.FrameCapture notices =
+                city.recordFrames(sent -> sent.frame().getLeaderNotice().getReconciling());
 
         city.listNodes(RESTORED).forEach(node -> node.restart(DiskState.INTACT));
         voter.restoreBackup();
         city.advanceMillis(15_000);
 
-        assertThat(city.getTask(RESTORED, "later").getFencingToken()).isEqualTo(expectedToken + 1);
+        assertThat(notices.listFrames()).as("notices of a restore").isEmpty();
+        assertThat(city.listExecutions("later")).hasSize(2);
+        assertThat(city.listRunningSites("later")).containsExactly(RESTORED);
+        assertTokensRise("later");
         city.assertSafety();
     }
 
