@@ -61,7 +61,7 @@ class CityMaintenanceTest {
         city = new RunningCity(directory, 1, "127.0.0.1");
         Process node = startFirstNode();
         editInventory("simulate_tasks", "user: other\nsimulate_tasks");
-        city.runInit(0, "");
+        city.runInit(0, "--force");
         waitUntil(
                 "the changed unit is loaded",
                 () -> city.runCityCommand(1, "status --site a").contains("restart_required"));
