@@ -32,7 +32,11 @@ final class RequestValidation {
         if (!directory.containsSite(host)) {
             return "host must be a site of this city, got " + host;
         }
-        return findMachineError(directory.getSite(host), submission.getMachine());
+        Site site = directory.getSite(host);
+        // Only that site's directory has the machines that it has added, so it declines an index that it lacks.
+        return !context.isLocal(host) && site.isAppendedIndex(submission.getMachine())
+                ? null
+                : findMachineError(site, submission.getMachine());
     }
 
     /** {@code task} is the stored one with the submission's id, if there is one. */

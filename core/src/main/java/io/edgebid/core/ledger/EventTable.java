@@ -1,6 +1,7 @@
 package io.edgebid.core.ledger;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.EventCursor;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +52,13 @@ public final class EventTable {
     private static final Comparator<Event> ID_ORDER = Comparator.comparingLong(Event::getId);
 
     private final Function<String, @Nullable TaskRecord> taskFinder;
+    private final IntSupplier formatVersion;
     private List<Event> events = new ArrayList<>();
     private EventCursor horizon;
     private long sizeBytes;
 
-    EventTable(EventCursor horizon, Function<String, @Nullable TaskRecord> taskFinder) {
+    EventTable(EventCursor horizon, Function<String, @Nullable TaskRecord> taskFinder, IntSupplier formatVersion) {
+        this.formatVersion = formatVersion;
         this.horizon = horizon;
         this.taskFinder = taskFinder;
     }
@@ -154,8 +158,10 @@ public final class EventTable {
     /** Returns the last events of each existing task: live tasks from the oldest on, then ended ones from the newest. */
     private List<List<Event>> rankHistories(List<Event> candidates) {
         Map<String, List<Event>> historiesByTaskId = new LinkedHashMap<>();
+        // A replica of an earlier release discards every refusal.
+        boolean keepsRefusals = formatVersion.getAsInt() >= Formats.RELEASE_0_5;
         for (Event event : candidates) {
-            if (event.getKind() != EventKind.EVENT_KIND_REFUSED) {
+            if (keepsRefusals || event.getKind() != EventKind.EVENT_KIND_REFUSED) {
                 historiesByTaskId
                         .computeIfAbsent(event.getTaskId(), _ -> new ArrayList<>())
                         .add(event);

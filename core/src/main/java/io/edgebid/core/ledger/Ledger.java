@@ -84,7 +84,7 @@ public final class Ledger {
         this.capacity = new Capacity(site);
         this.tasks = new TaskTable(site.id(), counters.getEpochFloor(), blobs);
         tasks.raiseMinimumEpoch(counters.getMinimumEpoch());
-        this.events = new EventTable(counters.getEventHorizon(), tasks::findById);
+        this.events = new EventTable(counters.getEventHorizon(), tasks::findById, this::getFormatVersion);
         this.reservations = new ReservationTable(capacity, blobs, this::reportChange);
         setFormatVersion(counters.getFormatVersion());
         this.term = counters.getTerm();

@@ -86,6 +86,11 @@ public final class Bidder {
     }
 
     public void handleAnnouncement(String origin, Announcement announcement) {
+        if (announcement.getLastResort() && capacityPolicy.isAwaitingFirstReports()) {
+            // No other site takes the task, and this leader does not know all of its room yet.
+            context.schedule(Timing.TIMER_RESOLUTION, () -> handleAnnouncement(origin, announcement));
+            return;
+        }
         AttemptKey key = new AttemptKey(origin, announcement.getAttemptId());
         Reservation existing = reservations.findByAttemptId(origin, key.attemptId());
         if (existing != null) {

@@ -161,6 +161,11 @@ public final class CapacityPolicy {
         return selector.estimateReadiness(reservation);
     }
 
+    /** See {@link WorkerLeases#isAwaitingFirstReports}. */
+    boolean isAwaitingFirstReports() {
+        return workers.isAwaitingFirstReports();
+    }
+
     private boolean lacksModel(int machine, TaskSpec spec) {
         return machine >= 0 && machine < context.getSite().machines().size() && !workers.supportsModel(machine, spec);
     }

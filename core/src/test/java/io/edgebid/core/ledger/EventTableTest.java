@@ -29,7 +29,7 @@ class EventTableTest {
     private static final int EVENT_BYTES = 1000;
     private static final int OVERFLOW_COUNT = (int) (EventTable.MAX_SIZE_BYTES / EVENT_BYTES);
 
-    private final EventTable table = new EventTable(FIRST, EventTableTest::findTask);
+    private final EventTable table = new EventTable(FIRST, EventTableTest::findTask, () -> Ledger.FORMAT_VERSION);
     private long lastId;
 
     @Test
@@ -90,6 +90,17 @@ class EventTableTest {
     }
 
     @Test
+    void compactedHistoryKeepsItsRefusals() {
+        appendEvents(1, EVENT_KIND_PLACED, "existing");
+        appendEvents(1, EVENT_KIND_REFUSED, "existing");
+        EventPage expected = table.findHistory("existing");
+
+        appendEvents(OVERFLOW_COUNT, EVENT_KIND_PLACED, "other");
+
+        assertThat(table.findHistory("existing")).isEqualTo(expected);
+    }
+
+    @Test
     void refusalsDoNotDisplaceTheHistoryOfAnExistingTask() {
         Event submission = appendEvents(1, EVENT_KIND_PLACED, "existing");
         appendEvents(1, EVENT_KIND_PLACED, "removed");
@@ -123,7 +134,7 @@ class EventTableTest {
         for (int index = 0; index < OVERFLOW_COUNT; index++) {
             appendEvents(2, EVENT_KIND_PLACED, "existing-" + index);
         }
-        EventTable restored = new EventTable(table.getHorizon(), EventTableTest::findTask);
+        EventTable restored = new EventTable(table.getHorizon(), EventTableTest::findTask, () -> Ledger.FORMAT_VERSION);
         exportEvents(table).forEach(restored::append);
 
         for (int index = 0; index < OVERFLOW_COUNT; index++) {

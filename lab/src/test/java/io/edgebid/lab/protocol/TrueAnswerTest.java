@@ -5,6 +5,8 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.ledger.EventTable;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
@@ -47,6 +49,27 @@ class TrueAnswerTest extends AbstractUpdateTest {
         assertThat(getTask().getMachine()).isEqualTo(2);
         assertPlaced(putTask(pinned), HOST);
         assertExecutionSites(TASK, ORIGIN, HOST);
+    }
+
+    @Test
+    void hostDecidesWhetherItHasAMachineThatTheOriginsDirectoryLacks() {
+        city = CityFixture.builder().addSites(ORIGIN).addSite(HOST, 4, 1).startCity();
+        Directory directory = city.getSimulation().getDirectory();
+        Site host = directory.getSite(HOST);
+        Directory older = new Directory(List.of(
+                directory.getSite(ORIGIN),
+                new Site(
+                        HOST,
+                        host.district(),
+                        host.uplinkMbps(),
+                        host.machines().subList(0, 3))));
+        city.listNodes(ORIGIN).forEach(node -> node.replaceDirectory(older));
+        city.advanceMillis(5000);
+        SubmitTask.Builder submission =
+                SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(HOST);
+
+        assertRefused(putTask(submission.setMachine(4)), RefusalReason.REFUSAL_REASON_NO_CAPACITY);
+        assertThat(putTask(submission.setMachine(3)).getMachine()).isEqualTo(3);
     }
 
     @Test
@@ -149,7 +172,7 @@ class TrueAnswerTest extends AbstractUpdateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {ORIGIN})
+    @ValueSource(strings = {ORIGIN, HOST})
     void newLeaderWaitsForTheReportOfAMachineThatATaskNeeds(String site) {
         city = CityFixture.builder()
                 .addSite(createSiteWithOneWorker(ORIGIN, 1))

@@ -198,7 +198,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     }
                 });
             case REQUEST ->
-                deliverIfLeading(controller -> controller.handleRequest(sender.index(), frame.getRequest(), nowNanos));
+                deliverIfLeading(controller ->
+                        controller.handleRequest(sender.index(), frame.getRequest(), Math.min(arrivalNanos, nowNanos)));
             case WORKER_REPORT ->
                 deliverIfLeading(
                         controller -> controller.handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos));
