@@ -8,6 +8,8 @@
 
 **Fix.** Admission tests quotas with the weights that the task adds on its machine, and tries a machine that has them already if the best fit fails. `FreedWeights` sums the weights of the servers that a set of tasks would leave empty. Caps use it for guests, and evictions for what they free. An even share of the weights only ranks tasks: as an amount, it would stop after half of a server's tasks, which frees nothing.
 
+A model that tested the fix found that the room made for a server's weights was not claimed, so other tasks took it. The claim now includes them.
+
 It costs a scan of the reservations on machines with servers at each admission of a site that has a cap. We did not measure that.
 
 **Test.** `ServerPolicyTest`.

@@ -10,6 +10,8 @@
 
 Leaving a draining machine's tasks out of the excess does not suffice: they arrive on the other machines at once, and the site is then over its watermark anyway. Telling a planned stop from a crash would need a ledger record, since the stopped node may have been the leader, so both get the long deadline. The checker's `CutoverDeadlines` follows that rule.
 
+A model that tested the fix still got forced cutovers: a drain moves a server's tasks a few at a time, so its weights were on two machines and looked like a real overload. Weights on draining machines now count as transient there.
+
 It costs this: after a machine's crash, a site can stay over its watermark for as long as its neighbors load, and a site whose tasks are all being updated cannot shed them.
 
 **Test.** `SheddingInterferenceTest`. Its burst during a drain shows that a real overload still frees capacity within 10 s.

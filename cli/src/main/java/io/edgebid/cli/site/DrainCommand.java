@@ -51,10 +51,9 @@ public final class DrainCommand extends IdempotentCommand {
         SiteClient site = connectToSite(transport);
         DrainStatus status = site.setDraining(machine, true, idempotencyKey).join();
         long timeoutNanos = Duration.ofSeconds(detach ? 0 : waitS).toNanos();
-        long waitedNanos = 0;
-        int lowestTaskCount = status.remainingTaskCount();
+        WaitTimer timer = new WaitTimer(status.remainingTaskCount(), /* stallsOnly= */ timeoutS == null);
         String printedProgress = "";
-        while (status.draining() && status.remainingTaskCount() > 0 && waitedNanos < timeoutNanos) {
+        while (status.draining() && status.remainingTaskCount() > 0 && timer.waitedNanos < timeoutNanos) {
             if (!formatProgress(status).equals(printedProgress)) {
                 printedProgress = formatProgress(status);
                 printDiagnostic(printedProgress);
@@ -62,12 +61,7 @@ public final class DrainCommand extends IdempotentCommand {
             long pollNanos = System.nanoTime();
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             status = site.getDrain(machine).join();
-            if (timeoutS == null && status.remainingTaskCount() < lowestTaskCount) {
-                lowestTaskCount = status.remainingTaskCount();
-                waitedNanos = 0;
-            } else if (timeoutS != null || !isProgressing(status)) {
-                waitedNanos += System.nanoTime() - pollNanos;
-            }
+            timer.recordPoll(status, System.nanoTime() - pollNanos);
         }
         printResult(status, DrainCommand::formatStatus);
         return detach || (status.draining() && status.remainingTaskCount() == 0)
@@ -75,9 +69,26 @@ public final class DrainCommand extends IdempotentCommand {
                 : ExitCodes.REFUSED;
     }
 
-    /** A model may load for minutes, before its task leaves or after. The site lists a task that is overdue as blocked. */
-    static boolean isProgressing(DrainStatus status) {
-        return status.blockedTaskCount() < status.remainingTaskCount();
+    /** Sums the time that counts toward the timeout. */
+    static final class WaitTimer {
+        private final boolean stallsOnly;
+        private int lowestTaskCount;
+        long waitedNanos;
+
+        WaitTimer(int taskCount, boolean stallsOnly) {
+            this.lowestTaskCount = taskCount;
+            this.stallsOnly = stallsOnly;
+        }
+
+        /** A model may load for minutes, before its task leaves or after. The site lists a task that is overdue as blocked. */
+        void recordPoll(DrainStatus status, long elapsedNanos) {
+            if (stallsOnly && status.remainingTaskCount() < lowestTaskCount) {
+                lowestTaskCount = status.remainingTaskCount();
+                waitedNanos = 0;
+            } else if (!stallsOnly || status.blockedTaskCount() >= status.remainingTaskCount()) {
+                waitedNanos += elapsedNanos;
+            }
+        }
     }
 
     static String formatProgress(DrainStatus status) {

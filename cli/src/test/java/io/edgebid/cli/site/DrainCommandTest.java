@@ -9,11 +9,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DrainCommandTest {
     @ParameterizedTest
-    @CsvSource({"3, 0, 0, true", "3, 1, 2, true", "3, 0, 3, false", "3, 1, 3, false"})
-    void defaultTimeoutRunsOnlyWhileEveryRemainingTaskIsBlocked(
-            int remainingCount, int loadingCount, int blockedCount, boolean expected) {
-        DrainStatus status = new DrainStatus(true, remainingCount, loadingCount, blockedCount, List.of());
+    @CsvSource({"2, 2, true, 0", "3, 0, true, 10", "3, 2, true, 10", "3, 3, true, 15", "2, 0, false, 15"})
+    void defaultTimeoutRunsOnlyWhileEveryTaskIsBlockedAndRestartsWhenOneLeaves(
+            int remainingCount, int blockedCount, boolean stallsOnly, long expectedNanos) {
+        DrainCommand.WaitTimer timer = new DrainCommand.WaitTimer(3, stallsOnly);
+        timer.recordPoll(new DrainStatus(true, 3, 0, 3, List.of()), 10);
 
-        assertThat(DrainCommand.isProgressing(status)).isEqualTo(expected);
+        timer.recordPoll(new DrainStatus(true, remainingCount, 0, blockedCount, List.of()), 5);
+
+        assertThat(timer.waitedNanos).isEqualTo(expectedNanos);
     }
 }

@@ -32,6 +32,7 @@ record RoomOptions(LeaderContext context, DeviceSelector selector) {
                         freeSlotCount < slotCount ? ids : List.of(),
                         new Resources(
                                 Math.min(freeSlotCount, free.acceleratorSlots()), free.memoryMib() - weightsMib, 0),
+                        weightsMib,
                         selector.isServerFull(machine, spec, ids)
                                 ? new RoomOption.Server(spec.getModel(), ids)
                                 : null));

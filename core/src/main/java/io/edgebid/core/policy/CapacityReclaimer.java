@@ -51,12 +51,12 @@ public final class CapacityReclaimer {
     }
 
     /**
-     * The task will fit on {@code machine} once the open evictions and these further ones are done.
+     * The task will fit in {@code option} once the open evictions and these further ones are done.
      *
      * @param predecessor the task that leaves a full model server to it, or null
      */
     private record Plan(
-            int machine,
+            RoomOption option,
             List<Reservation> evicted,
             @Nullable Reservation predecessor) {
         static final Comparator<Plan> COST_ORDER = Comparator.comparingInt(
@@ -150,7 +150,9 @@ public final class CapacityReclaimer {
         if (plan.predecessor() != null) {
             predecessors.add(plan.predecessor());
         }
-        claims.addEvictionClaim(plan.machine(), Resources.of(waiter.spec));
+        claims.addEvictionClaim(
+                plan.option().machine(),
+                Resources.of(waiter.spec).plus(new Resources(0, plan.option().addedWeightsMib(), 0)));
         long cutoverNanos = waiter.move.getDemand().deadlineNanos() - Timing.HANDOVER_BUDGET;
         plan.evicted()
                 .forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM, cutoverNanos));
@@ -202,7 +204,7 @@ public final class CapacityReclaimer {
                 Resources deficit = demand.withoutUplink().getExcessOver(room);
                 Reservation predecessor = findPredecessor(option, leaving);
                 if (deficit.isZero() && siteDeficit.isZero() && (option.fullServer() == null || predecessor != null)) {
-                    return new Plan(machine, List.of(), predecessor);
+                    return new Plan(option, List.of(), predecessor);
                 }
                 deficitsByOption.put(option, deficit);
             }
@@ -254,9 +256,7 @@ public final class CapacityReclaimer {
         }
         boolean sufficient = addEvictions(chosen, candidates.stream().filter(option::isUsedBy), machineDeficit, choice)
                 && addEvictions(chosen, candidates.stream(), siteDeficit, choice);
-        return sufficient && chosen.size() <= MAX_EVICTION_COUNT
-                ? new Plan(option.machine(), chosen, predecessor)
-                : null;
+        return sufficient && chosen.size() <= MAX_EVICTION_COUNT ? new Plan(option, chosen, predecessor) : null;
     }
 
     /** Adds the candidates that {@code deficit} still needs to {@code chosen}, and returns whether they suffice. */

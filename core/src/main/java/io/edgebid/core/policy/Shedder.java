@@ -3,6 +3,7 @@ package io.edgebid.core.policy;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -177,14 +178,24 @@ public final class Shedder {
     }
 
     /** A site that is over its watermark only for lack of some machines, as in a drain, interrupts no task to get under it. */
-    private MoveCause chooseUrgency(Resources duplicates) {
+    private MoveCause chooseUrgency(DuplicateUsage duplicates) {
         Capacity ledger = context.getLedger().getCapacity();
         Double highWatermark = context.getSite().policy().highWatermark();
         boolean lacksMachines = !capacity.getRoomUnder(1).equals(ledger.getFree());
+        // A drain moves a server's tasks a few at a time, and meanwhile has its weights on two machines.
+        FreedWeights weights = new FreedWeights(ledger);
+        duplicates.sources().forEach(weights::add);
+        long duplicateWeightsMib = weights.getTotalMib();
+        reservations
+                .streamHosted(ledger::isDraining)
+                .filter(ReservationTable::isCommitment)
+                .forEach(weights::add);
+        Resources transientUsage =
+                duplicates.total().plus(new Resources(0, weights.getTotalMib() - duplicateWeightsMib, 0));
         return highWatermark != null
                         && lacksMachines
                         && ledger.getReserved()
-                                .minus(duplicates)
+                                .minus(transientUsage)
                                 .fitsIn(ledger.getTotal().scale(highWatermark))
                 ? MoveCause.MOVE_CAUSE_DRAIN
                 : MoveCause.MOVE_CAUSE_WATERMARK;
@@ -204,7 +215,7 @@ public final class Shedder {
         Load(DuplicateUsage duplicates) {
             this.duplicates = duplicates;
             this.replaced = Set.copyOf(duplicates.sources());
-            this.cutoverNanos = evictions.getDefaultCutoverNanos(chooseUrgency(duplicates.total()));
+            this.cutoverNanos = evictions.getDefaultCutoverNanos(chooseUrgency(duplicates));
             this.leaving = evictions.listLeaving(cutoverNanos).stream()
                     .filter(reservation -> !replaced.contains(reservation))
                     .toList();

@@ -60,15 +60,17 @@ public record CutoverDeadlines(RunIndex run) {
         return Math.clamp(loadedUs, startUs, startUs + MAX_BACKGROUND_PREPARATION_US);
     }
 
-    /** Returns whether the task's site had a machine that was draining or down, which gives its shedding a drain's deadline. */
+    /** Returns whether the task's site can have been over its watermark only for lack of a machine that was draining or down. */
     private boolean lacksMachine(TaskTimeline task, Interval moment) {
         return task.executions().stream()
                 .filter(run::isRunningAtEnd)
                 .map(Execution::site)
-                .anyMatch(site -> IntStream.range(
+                .filter(site -> IntStream.range(
                                 0, run.getDirectory().getSite(site).machines().size())
                         .anyMatch(machine -> run.getDrains().mayBeDraining(site, machine, moment)
                                 || run.getFaults().listMachineOutages(site, machine).stream()
-                                        .anyMatch(outage -> outage.overlaps(moment))));
+                                        .anyMatch(outage -> outage.overlaps(moment))))
+                .anyMatch(site ->
+                        !new SpareCapacity(run).getLoad(site, moment, _ -> true).isAboveHighWatermark());
     }
 }

@@ -76,6 +76,12 @@ class DrainReadinessTest extends AbstractProtocolTest {
                         DrainView::getLoadingTaskCount,
                         DrainView::getBlockedTaskCount)
                 .containsExactly(4, 4, 2);
+
+        // Every task is then blocked, which ends the command.
+        city.advanceMillis(3 * 610_000);
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
+                .extracting(DrainView::getRemainingTaskCount, DrainView::getBlockedTaskCount)
+                .containsExactly(0, TASK_COUNT);
     }
 
     @Test

@@ -5,7 +5,9 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RefusalReason;
@@ -99,6 +101,47 @@ class ServerPolicyTest extends AbstractProtocolTest {
         assertPlaced(city.submitTask(ORIGIN, createLocalTask("urgent", 8000)), ORIGIN);
 
         assertExecutionSites(TASK, ORIGIN, HOST);
+    }
+
+    @Test
+    void roomForAServersWeightsIsKeptFromOtherTasks() {
+        startCity(SitePolicy.NONE, SitePolicy.NONE);
+        setServers(12_000, 8);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-0", 16_384), 0);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-1", 16_384), 1);
+        city.submitPinnedTask(ORIGIN, createTask("quick").setMemoryMib(8192).setPriority(0), 2);
+        city.getNode(ORIGIN, 2).getProcessModel().setStopNanos(Timing.fromMillis(600));
+        city.submitPinnedTask(ORIGIN, createTask("slow").setMemoryMib(8192).setPriority(0), 2);
+        city.advanceMillis(5000);
+
+        var urgent = city.startSubmit(ORIGIN, createLocalTask("urgent", 100).setModel("llm-0"));
+        city.advanceMillis(300);
+        var _ = city.startSubmit(ORIGIN, createLocalTask("unimportant", 6000).setPriority(0));
+
+        assertPlaced(city.awaitAnswer(urgent), ORIGIN);
+    }
+
+    @Test
+    void weightsThatADrainCopiesForceNoCutover() {
+        startCity(
+                new SitePolicy(0.8, null, null, null, null, 2.0, null).withCacheFraction(0),
+                SitePolicy.NONE.withCacheFraction(0));
+        setServers(7000, 8);
+        createIds("chat", 4).forEach(id -> city.submitPinnedTask(ORIGIN, createServerTask(id, "llm-0"), 0));
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-0", 8000).setPriority(0), 0);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-1", 6000), 1);
+        city.submitPinnedTask(ORIGIN, createTask(TASK).setMemoryMib(16_000), 2);
+        city.advanceMillis(10_000);
+        List.of(ORIGIN, HOST)
+                .forEach(site -> city.listNodes(site)
+                        .forEach(node -> node.getProcessModel().setPreparationStalls(() -> Timing.fromMillis(14_000))));
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0).setDraining(true));
+        city.advanceMillis(12_000);
+
+        assertExecutionSites(TASK, ORIGIN);
+        city.advanceMillis(60_000);
+        assertRunningAt(TASK, HOST);
     }
 
     @Test
