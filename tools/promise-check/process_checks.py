@@ -88,14 +88,18 @@ def check_state_loss(checker, run, earlier, later):
     else:
         lost_us = earlier["end_us"] - max(later["checkpoint_us"], earlier["start_us"])
         figures["max_crash_loss_ms"] = max(lost_us // 1000, figures.get("max_crash_loss_ms", 0))
-        # A recovery at another site has only the origin's copy.
+        # A recovery at another site has only the origin's copy, which a witness keeps current if it reaches both sites.
         start_us = earlier["end_us"] - lost_us
+        overlapping = record.find_faults(start_us, earlier["end_us"])
+        was_relayed = (len(record.city.sites) > 2 and all(record.is_upgraded(site, start_us) for site in record.city.sites)
+                       and len(overlapping) == 1 and overlapping[0]["target"] == "pair")
         outage_us = sum(min(fault["end_us"], earlier["end_us"]) - max(fault["start_us"], start_us)
-                        for fault in record.find_faults(start_us, earlier["end_us"])
+                        for fault in overlapping
                         if record.separates_sites(fault, later["origin"], run.site)
                         or fault["site"] == later["origin"] != run.site and len(fault["nodes"]) > 1)
         checker.require(lost_us <= MAX_CRASH_LOSS_US, "process.crash_loss", f"lost_us={lost_us}", earlier, later, run, faults,
-                        excuse=was_recovered and lost_us - outage_us <= MAX_CRASH_LOSS_US and "the lost host could not reach the origin")
+                        excuse=was_recovered and not was_relayed and lost_us - outage_us <= MAX_CRASH_LOSS_US
+                        and "the lost host could not reach the origin")
 
 
 def may_lose_report(record, fault, run, origin):

@@ -9,8 +9,10 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.ExecutionPhase;
@@ -34,6 +36,8 @@ public final class CheckpointGate {
     private final BlobReplicator replicator;
     private final ExecutionSupervisor supervisor;
     private final Host host;
+    private final Origin origin;
+    private final CopyDelays delays;
     private final MoveCoordinator moves;
 
     public CheckpointGate(
@@ -42,17 +46,21 @@ public final class CheckpointGate {
             BlobReplicator replicator,
             ExecutionSupervisor supervisor,
             Host host,
+            Origin origin,
             MoveCoordinator moves) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
         this.supervisor = supervisor;
         this.host = host;
+        this.origin = origin;
+        this.delays = new CopyDelays(context);
         this.moves = moves;
     }
 
     public void handleWorkerReport(int node, WorkerReport report) {
         replicator.setDiskSlow(node, report.getDiskSlow());
+        report.getSavedExecutionsList().forEach(status -> passSavedExecution(node, report.getIncarnation(), status));
         for (ExecutionStatus status : report.getExecutionsList()) {
             if (lacksBlob(status.getCheckpoint())) {
                 WorkerReport.Builder passed = report.toBuilder().clearExecutions();
@@ -64,24 +72,51 @@ public final class CheckpointGate {
         supervisor.handleWorkerReport(node, report);
     }
 
-    public void handleStatus(String site, PlacementStatus status, boolean stale) {
-        if (context.isLocal(site) || !lacksBlob(status.getCheckpoint())) {
-            moves.handleStatus(site, status, stale);
+    public void handleStatus(String site, PlacementStatus reported, boolean stale) {
+        if (context.isLocal(site)) {
+            moves.handleStatus(site, reported, stale);
             return;
         }
-        boolean stopped = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
-                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
-        boolean needed = needsBlob(site, status, stopped);
+        TaskRecord task =
+                context.getLedger().getTasks().findById(reported.getAttempt().getTaskId());
+        boolean current = task != null
+                && !TaskTable.hasEnded(task)
+                && Placements.matches(task.getPlacement(), site, reported.getAttempt());
+        boolean stopped = reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
+                || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
+        boolean lacking = lacksBlob(reported.getCheckpoint());
+        boolean needed = lacking
+                && context.getLedger().hasFormat(Formats.RELEASE_0_3)
+                && reported.getPhase() != PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                && ((current && stopped) || origin.getResults().needsState(reported));
+        PlacementStatus status =
+                task != null && current && !stale ? delays.markStatus(task, reported, needed) : reported;
         if (needed) {
+            long reportNanos = context.getNowNanos();
+            Attempt attempt = status.getAttempt();
             replicator.storeBlob(
-                    new RequestKey(site, "status " + status.getAttempt().getId(), stopped),
+                    new RequestKey(site, "status " + attempt.getId() + " " + attempt.getHoldId(), stopped),
                     status.getCheckpoint().getBlob(),
                     findSource(site),
-                    () -> moves.handleStatus(site, status, /* stale= */ true));
+                    () -> {
+                        delays.recordCopy(attempt.getTaskId(), reportNanos);
+                        moves.handleStatus(site, reported, /* stale= */ true);
+                    });
         }
-        if (!needed || !stopped) {
-            PlacementStatus.Builder passed = Checkpoints.removeBlob(status).toBuilder();
-            moves.handleStatus(site, (needed ? passed.clearCheckpointRequestId() : passed).build(), stale);
+        if (needed && (stopped || !current)) {
+            origin.recordHistory(site, status, stale);
+        } else if (needed) {
+            moves.handleStatus(
+                    site,
+                    Checkpoints.removeBlob(status).toBuilder()
+                            .clearCheckpointRequestId()
+                            .build(),
+                    stale);
+        } else {
+            if (lacking) {
+                origin.getResults().recordLostState(status);
+            }
+            moves.handleStatus(site, lacking ? Checkpoints.removeBlob(status) : status, stale);
         }
     }
 
@@ -111,6 +146,19 @@ public final class CheckpointGate {
                     confirm.getCheckpoint().getBlob(),
                     findSource(origin),
                     () -> host.handleConfirm(origin, confirm));
+        }
+    }
+
+    private void passSavedExecution(int node, long incarnation, ExecutionStatus status) {
+        if (!lacksBlob(status.getCheckpoint())) {
+            supervisor.handleSavedExecution(node, incarnation, status);
+            context.endTransaction();
+        } else if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
+            replicator.storeBlob(
+                    new RequestKey(context.getSiteId(), "saved " + status.getExecutionId(), /* urgent= */ true),
+                    status.getCheckpoint().getBlob(),
+                    new Source(context.getSiteId(), List.of(node)),
+                    () -> supervisor.handleSavedExecution(node, incarnation, status));
         }
     }
 
@@ -145,17 +193,6 @@ public final class CheckpointGate {
     /** A blob that a row names is stored, and stays so for as long as any does. */
     private boolean lacksBlob(Checkpoint checkpoint) {
         return checkpoint.hasBlob() && !context.getLedger().viewBlobs().contains(checkpoint.getBlob());
-    }
-
-    private boolean needsBlob(String site, PlacementStatus status, boolean stopped) {
-        TaskRecord task =
-                context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
-        return context.getLedger().hasFormat(Formats.RELEASE_0_3)
-                && task != null
-                && !TaskTable.hasEnded(task)
-                && Placements.matches(task.getPlacement(), site, status.getAttempt())
-                && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_COMPLETED
-                && (stopped || Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint()));
     }
 
     private Source findSource(String site) {

@@ -5,6 +5,7 @@ import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.checkpoint.BlobReplicator;
 import io.edgebid.core.checkpoint.CheckpointGate;
 import io.edgebid.core.checkpoint.LostBlobs;
+import io.edgebid.core.checkpoint.StatusRelay;
 import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.host.ExecutionSupervisor;
@@ -72,6 +73,7 @@ final class Components {
     final BlobReplicator blobs;
     final CheckpointGate checkpoints;
     final LostBlobs lostBlobs;
+    final StatusRelay statusRelay;
     final MovePlanner planner;
     final ReleaseRelay releaseRelay;
     final Evictions evictions;
@@ -118,7 +120,8 @@ final class Components {
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
         requestTimer = new RequestTimer(context, requests, moves, origin);
         blobs = new BlobReplicator(context, quorum, workers);
-        checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, moves);
+        checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, origin, moves);
+        statusRelay = new StatusRelay(context, peers, blobs, origin);
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(context, peers, capacity, moves, origin.getDriver(), claimSender);

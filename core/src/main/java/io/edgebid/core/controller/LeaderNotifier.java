@@ -15,12 +15,16 @@ final class LeaderNotifier {
      */
     private static final long FIRST_START_TIMEOUT = Timing.fromMillis(20_000);
 
+    /** How long the voters that shut down stay for origins to fetch the last states of their tasks. */
+    private static final long HANDOVER_TIMEOUT = Timing.fromMillis(30_000);
+
     private final LeaderContext context;
     private final Components components;
     private final List<Integer> nodes;
     private final long silentPeerTimeout;
     private List<Integer> summarizedVoters = List.of();
     private long summaryNanos = Timing.NEVER;
+    private long handoverStartNanos;
     private boolean ready;
     private boolean reconciling;
 
@@ -29,6 +33,7 @@ final class LeaderNotifier {
         this.components = components;
         this.nodes = context.getSite().listNodes();
         this.ready = ready;
+        this.handoverStartNanos = context.getNowNanos();
         boolean firstStart = context.getLedger().getTerm() == 1;
         this.silentPeerTimeout = firstStart ? FIRST_START_TIMEOUT : Timing.OUTAGE_TIMEOUT;
     }
@@ -46,7 +51,7 @@ final class LeaderNotifier {
                 .setTerm(context.getLedger().getTerm())
                 .setReady(ready)
                 .setReconciling(context.isReconciling())
-                .setWorkerStopping(components.workers.isAnyStopping())
+                .setWorkerStopping(isQuorumNeeded())
                 .build();
         LeaderNotice voterNotice = notice;
         if (summaryDue) {
@@ -61,5 +66,21 @@ final class LeaderNotifier {
                         node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
             }
         }
+    }
+
+    /** Returns whether a node that shuts down still needs the voters, for its own tasks or for their origins. */
+    private boolean isQuorumNeeded() {
+        boolean stopping = components.workers.isAnyStopping();
+        if (stopping || !components.workers.isAnyLeaving()) {
+            handoverStartNanos = context.getNowNanos();
+            return stopping;
+        }
+        return context.getAge(handoverStartNanos) < HANDOVER_TIMEOUT
+                && components.host.isHandingOver(this::isReachable);
+    }
+
+    private boolean isReachable(String site) {
+        return context.getDirectory().containsSite(site)
+                && components.peers.getPeer(site).getSilenceNanos(context.getNowNanos()) < Timing.OUTAGE_TIMEOUT;
     }
 }

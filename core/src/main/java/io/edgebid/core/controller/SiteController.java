@@ -146,7 +146,9 @@ public final class SiteController {
         runWhenWorkersKnown(() -> {
             switch (report.getBodyCase()) {
                 case STORE_RESULT -> components.blobs.handleResult(node, report.getStoreResult());
-                case DELETION_REQUEST -> components.blobs.handleDeletionRequest(node, report.getDeletionRequest());
+                case DELETION_REQUEST ->
+                    components.blobs.handleDeletionRequest(
+                            node, components.statusRelay.omitKeptBlobs(report.getDeletionRequest()));
                 case LOST -> components.lostBlobs.handleReport(node, report.getLost());
                 case BODY_NOT_SET -> {}
             }
@@ -267,6 +269,7 @@ public final class SiteController {
         components.supervisor.tick();
         endTransaction();
         components.blobs.tick(this::endTransaction);
+        components.statusRelay.tick();
         components.grantor.tick(components.origin);
         endTransaction();
         components.origin.getDriver().tick(this::endTransaction);
@@ -328,7 +331,7 @@ public final class SiteController {
             case SUSPEND -> components.host.handleSuspend(site, message.getSuspend());
             case RELEASE -> {
                 Release release = message.getRelease();
-                components.host.release(site, release.getAttempt(), release.getAcknowledgementRequired());
+                components.host.handleRelease(site, release);
                 components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
             }
             case STATUS -> handleStatus(site, message.getStatus(), stale);
@@ -347,11 +350,12 @@ public final class SiteController {
             case WITNESS_REQUEST -> components.witness.handleWitnessRequest(site, message.getWitnessRequest());
             case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
             case RELAYED_RELEASE -> components.releaseRelay.handleMessage(site, message.getRelayedRelease());
+            case RELAYED_STATUS -> components.statusRelay.handleMessage(site, message.getRelayedStatus());
             case CLAIMS -> components.claimHandler.handleClaims(site, message.getClaims());
             case CLAIM_QUOTES -> components.claimSender.handleQuotes(site, message.getClaimQuotes());
             case FAILURE_REPORT -> components.quarantines.handleReport(message.getFailureReport());
             case DRAIN -> components.departures.handleMessage(site, message.getDrain());
-            case RELAYED_STATUS, BODY_NOT_SET -> {}
+            case BODY_NOT_SET -> {}
         }
     }
 

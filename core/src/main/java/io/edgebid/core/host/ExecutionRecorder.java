@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -53,12 +54,24 @@ final class ExecutionRecorder {
         boolean failuresChanged = !failures.equals(reservation.getFailures());
         boolean errorChanged =
                 hasCheckpointResult(status) && !status.getCheckpointError().equals(reservation.getCheckpointError());
+        boolean currentFormat = context.getLedger().hasFormat(Formats.RELEASE_0_5);
+        boolean completed = currentFormat && status.getCompleted() && !reservation.getCompleted();
+        boolean runningTimeDue = currentFormat
+                && !stateChanged
+                && Checkpoints.isRunningTimeDue(
+                        status.getCheckpoint(), reservation.getCheckpoint(), reservation.getRunningTimeMs());
         Reservation stored = reservation;
-        if (stateChanged || failuresChanged || errorChanged) {
+        if (stateChanged || failuresChanged || errorChanged || completed || runningTimeDue) {
             Reservation.Builder changed = reservation.toBuilder();
             copyCheckpointError(status, changed);
             if (stateChanged) {
                 changed.setCheckpoint(status.getCheckpoint());
+            }
+            if (runningTimeDue) {
+                changed.setRunningTimeMs(status.getCheckpoint().getElapsedMs());
+            }
+            if (completed) {
+                changed.setCompleted(true);
             }
             if (failuresChanged) {
                 changed.setFailures(failures);
@@ -68,7 +81,10 @@ final class ExecutionRecorder {
         }
         if (previous == null) {
             reporter.reportStart(stored);
-        } else if (failuresChanged || errorChanged || reporter.isUrgent(stored, previous, status)) {
+        } else if (failuresChanged
+                || completed
+                || isErrorNews(reservation, stored)
+                || reporter.isUrgent(stored, previous, status)) {
             reporter.reportStatus(stored);
         }
         checkpoints.handleStatus(stored, status);
@@ -76,24 +92,38 @@ final class ExecutionRecorder {
 
     /** Takes the status of a running execution that has waited for its blob. Later ones have passed it meanwhile. */
     void recordBlob(Reservation reservation, ExecutionStatus status) {
-        checkpoints.handleStatus(
-                Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())
-                        ? context.writeReservation(reservation.toBuilder().setCheckpoint(status.getCheckpoint()))
-                        : reservation,
-                status);
+        Reservation stored = reservation;
+        if (Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint())) {
+            stored = context.writeReservation(reservation.toBuilder()
+                    .setCheckpoint(status.getCheckpoint())
+                    .setCheckpointError(findLatestError(reservation, status)));
+        }
+        if (isErrorNews(reservation, stored)) {
+            reporter.reportStatus(stored);
+        }
+        checkpoints.handleStatus(stored, status);
     }
 
     /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
     Reservation.Builder endExecution(Reservation reservation, ExecutionStatus lastStatus) {
-        Reservation.Builder ended = reservation.toBuilder().clearExecutionId().clearPreparationRevision();
-        ended.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), lastStatus.getCheckpoint()));
+        Reservation.Builder ended = reservation.toBuilder()
+                .clearExecutionId()
+                .clearPreparationRevision()
+                .clearRunningTimeMs();
+        ended.setCheckpoint(Checkpoints.raiseElapsed(
+                Checkpoints.merge(reservation.getCheckpoint(), lastStatus.getCheckpoint()),
+                Math.max(reservation.getCheckpoint().getElapsedMs(), reservation.getRunningTimeMs())));
+        boolean completed = reservation.getCompleted()
+                || lastStatus.getCompleted()
+                || lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
 
         if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_FAILED) {
             ended.setFailures(health.recordFailure(reservation, lastStatus));
             backoff.startBackoff(ended);
         } else if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
             health.recordCompletion(reservation, lastStatus);
-        } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+        } else if (!completed
+                && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                 && context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
             recordDeparture(reservation);
         }
@@ -103,7 +133,7 @@ final class ExecutionRecorder {
         preparations.handleExecutionEnd(reservation);
         checkpoints.handleExecutionEnd(reservation);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
-            if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
+            if (completed) {
                 ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);
             } else if (suspending && !reporter.isConfined(ended)) {
                 ended.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
@@ -124,7 +154,20 @@ final class ExecutionRecorder {
         context.write(LedgerRecord.newBuilder().setPutDeparture(departure));
     }
 
-    private static void copyCheckpointError(ExecutionStatus status, Reservation.Builder reservation) {
+    /** The first result may clear an earlier placement's error. Another origin gets that with a renewal. */
+    private boolean isErrorNews(Reservation previous, Reservation stored) {
+        return !previous.getCheckpointError().equals(stored.getCheckpointError())
+                || (context.isLocal(stored.getOrigin())
+                        && stored.hasCheckpointError()
+                        && !previous.hasCheckpointError());
+    }
+
+    private String findLatestError(Reservation reservation, ExecutionStatus status) {
+        ExecutionProgress progress = executions.findProgress(reservation);
+        return (progress == null ? status : progress.status()).getCheckpointError();
+    }
+
+    static void copyCheckpointError(ExecutionStatus status, Reservation.Builder reservation) {
         if (hasCheckpointResult(status)) {
             reservation.setCheckpointError(status.getCheckpointError());
         }

@@ -50,7 +50,8 @@ public final class ExecutionSupervisor {
     private final PreparationTable preparations;
     private final CheckpointRequests checkpoints;
     private final ExecutionRecorder recorder;
-    private final LateCompletions lateCompletions;
+    private final LateResults lateResults;
+    private final SavedExecutionRecorder savedExecutions;
     private final Relocator relocator;
     private final IdleReservations idleReservations;
     /** Reservations that wait for a worker or a lease, by hold id. */
@@ -82,8 +83,9 @@ public final class ExecutionSupervisor {
 
         this.recorder = new ExecutionRecorder(
                 context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
-        this.lateCompletions = new LateCompletions(context, commands);
         this.idleReservations = new IdleReservations(context, siteLeases, this::update);
+        this.lateResults = new LateResults(context, reporter);
+        this.savedExecutions = new SavedExecutionRecorder(context, lateResults, this::update, this::reportStatus);
         this.relocator = new Relocator(
                 context, workers, selector, restarts, executions, relocations, preparations, checkpoints, running -> {
                     instructWorker(running);
@@ -152,7 +154,8 @@ public final class ExecutionSupervisor {
             update(ended.toBuilder().setState(ReservationState.RESERVATION_STATE_COMPLETED));
         }
         if (late) {
-            lateCompletions.addCompletion(node, status);
+            lateResults.addResult(
+                    status, /* completed= */ true, () -> commands.forgetExecution(node, status.getExecutionId()));
         }
         // A worker releases its lease only once its statuses fit in one frame, which must not depend on another site.
         if (!late || shuttingDown) {
@@ -160,8 +163,14 @@ public final class ExecutionSupervisor {
         }
     }
 
-    LateCompletions getLateCompletions() {
-        return lateCompletions;
+    LateResults getLateResults() {
+        return lateResults;
+    }
+
+    /** Takes one of the report's saved executions, whose blob this site has stored. */
+    public void handleSavedExecution(int node, long incarnation, ExecutionStatus status) {
+        savedExecutions.recordExecution(
+                status, () -> commands.acknowledgeSavedExecution(node, incarnation, status.getExecutionId()));
     }
 
     /** Takes a status that has waited for its blob. */
@@ -218,7 +227,7 @@ public final class ExecutionSupervisor {
         preparations.tick();
         relocator.tick();
         idleReservations.tick();
-        reporter.tick(executions.getStartedCount() + retryDueNanos.size());
+        reporter.tick();
         int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
             if (retryCount < WorkLimits.MAX_TASKS_PER_TICK
@@ -387,8 +396,8 @@ public final class ExecutionSupervisor {
                     ExecutionProgress progress = executions.findProgress(reservation);
                     ExecutionStatus.Builder lastStatus =
                             progress == null ? ExecutionStatus.newBuilder() : progress.status().toBuilder();
-                    // The reservation has that blob or a later one, which waited while this status passed.
-                    lastStatus.getCheckpointBuilder().clearBlob();
+                    // The reservation has that state, or a later one that waited for its blob or was saved.
+                    lastStatus.getCheckpointBuilder().clearBlob().clearState();
                     reportStatus(context.writeReservation(recorder.endExecution(reservation, lastStatus.build())));
                     retryDueNanos.put(reservation.getHoldId(), context.getNowNanos());
                     context.endTransaction();

@@ -33,10 +33,6 @@ final class ExecutionTable {
         progressById.put(progress.status().getExecutionId(), progress);
     }
 
-    int getStartedCount() {
-        return progressById.size();
-    }
-
     boolean isInherited(Reservation reservation) {
         return reservation.getExecutionId() != 0 && reservation.getExecutionId() < firstOwnId;
     }

@@ -10,33 +10,46 @@ import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Prepare;
+import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Suspend;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The host's side of the handover. The origin's own tasks take the same path, without a site lease. */
 public final class Host {
     private final LeaderContext context;
     private final ExecutionSupervisor supervisor;
-    private final LateCompletions lateCompletions;
+    private final LateResults lateResults;
     private final ReservationTable reservations;
 
     public Host(LeaderContext context, ExecutionSupervisor supervisor) {
         this.context = context;
         this.supervisor = supervisor;
-        this.lateCompletions = supervisor.getLateCompletions();
+        this.lateResults = supervisor.getLateResults();
         this.reservations = context.getLedger().getReservations();
     }
 
     /**
-     * Returns whether the task has completed here, and if so tells the origin. After a partition, the origin may
-     * announce the task again before a lease renewal has reported that.
+     * Returns whether the task has completed here or has a late state, and if so tells the origin. After a partition,
+     * the origin may announce the task again before a lease renewal has reported that.
      */
     public boolean reportIfCompleted(String origin, String taskId) {
         List<Reservation> completed = reservations.listCompleted(origin, taskId);
         completed.forEach(supervisor::reportStatus);
-        return lateCompletions.reportIfCompleted(origin, taskId) || !completed.isEmpty();
+        return lateResults.reportIfUnacknowledged(origin, taskId) || !completed.isEmpty();
+    }
+
+    /** Returns whether another origin that is reachable has yet to take the result of a task that has stopped here. */
+    public boolean isHandingOver(Predicate<String> isReachable) {
+        return reservations.listHostedOrigins().stream()
+                .filter(origin -> !context.isLocal(origin) && isReachable.test(origin))
+                .flatMap(origin -> reservations.listHosted(origin).stream())
+                .anyMatch(reservation -> reservation.getState() == ReservationState.RESERVATION_STATE_RETURNED
+                        || reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED
+                        || (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                                && reservation.getStartCount() > 0));
     }
 
     /** The capacity then stays committed, and is listed in each lease renewal, until the origin confirms or releases it. */
@@ -146,9 +159,23 @@ public final class Host {
         }
     }
 
+    public void handleRelease(String origin, Release release) {
+        Reservation reservation =
+                reservations.findByAttemptId(origin, release.getAttempt().getId());
+        if (release.getTaskActive()
+                && reservation != null
+                && (reservation.getCompleted()
+                        || reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED)) {
+            // The release has crossed the completion, which may have been lost.
+            supervisor.reportStatus(reservation);
+        } else {
+            release(origin, release.getAttempt(), release.getAcknowledgementRequired());
+        }
+    }
+
     /** Frees the attempt's capacity, at once if nothing can be running and otherwise once it has stopped. */
     public void release(String origin, Attempt attempt, boolean acknowledgementRequired) {
-        lateCompletions.handleRelease(origin, attempt);
+        lateResults.handleRelease(origin, attempt);
         Reservation reservation = reservations.findByAttemptId(origin, attempt.getId());
         if (reservation != null && reservation.getExecutionId() != 0) {
             if (reservation.getState() != ReservationState.RESERVATION_STATE_RELEASING) {
@@ -166,7 +193,7 @@ public final class Host {
 
     /** Frees everything hosted for an origin that an operator has declared permanently stopped. */
     public void removeSite(String origin) {
-        lateCompletions.removeOrigin(origin);
+        lateResults.removeOrigin(origin);
         for (Departure departure : context.getLedger().listDepartures()) {
             if (departure.getOrigin().equals(origin)) {
                 context.write(LedgerRecord.newBuilder().setRemoveDepartureHoldId(departure.getHoldId()));

@@ -14,7 +14,7 @@ final class PlacementStatuses {
     private PlacementStatuses() {}
 
     /**
-     * Omits the state of a task that continues here, since a renewal has room for only a sample of them.
+     * Omits the state of a task that continues here, since its origin gets that periodically.
      *
      * @param progress the latest status of the reservation's execution, if it is known to have started
      * @param obstacle why the task produces no results whatever {@code progress} says, or empty
@@ -25,6 +25,7 @@ final class PlacementStatuses {
                 .setAttempt(ReservationTable.toAttempt(reservation))
                 .setEpoch(reservation.getEpoch())
                 .setMachine(reservation.getMachine())
+                .setCompleted(reservation.getCompleted())
                 .setNotReadyReason(obstacle);
         if (reservation.hasFailures()) {
             status.setFailures(reservation.getFailures());

@@ -1,6 +1,5 @@
 package io.edgebid.core.host;
 
-import com.google.protobuf.ByteString;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
@@ -14,6 +13,7 @@ import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.RttEstimator;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
@@ -28,9 +28,6 @@ import java.util.Set;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
-    /** With more running or waiting tasks, a renewal carries a random sample of their states and failures, which keeps it within a frame. */
-    private static final int STATES_PER_RENEWAL = 256;
-
     private static final String CONFINED_ERROR = "its checkpoint has more than " + Checkpoints.MAX_INLINE_BYTES
             + " bytes, so it stays at its host until every voter of its origin has release 0.3.0";
 
@@ -42,6 +39,7 @@ final class StatusReporter {
     private final PreparationTable preparations;
     private final RestartBackoff backoff;
     private final PeerTable peers;
+    private final StateSender states;
     private final ReservationTable reservations;
     private final Set<Integer> absentMachines = new HashSet<>();
     private final SequencedSet<Long> queuedHoldIds = new LinkedHashSet<>();
@@ -56,6 +54,7 @@ final class StatusReporter {
             RestartBackoff backoff,
             PeerTable peers) {
         this.peers = peers;
+        this.states = new StateSender(context, peers);
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -68,7 +67,17 @@ final class StatusReporter {
 
     void reportStatus(Reservation reservation) {
         if (!ReservationTable.isHold(reservation)) {
-            context.send(reservation.getOrigin(), SiteMessage.newBuilder().setStatus(describe(reservation)));
+            sendStatus(reservation.getOrigin(), describe(reservation).build());
+        }
+    }
+
+    /** Sends a completion or a last state through the witnesses too, if the origin is silent. */
+    void sendStatus(String origin, PlacementStatus status) {
+        context.send(origin, SiteMessage.newBuilder().setStatus(status));
+        if (status.getCompleted()
+                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                || Checkpoints.hasState(status.getCheckpoint())) {
+            states.relayIfSilent(origin, status);
         }
     }
 
@@ -110,7 +119,7 @@ final class StatusReporter {
     }
 
     /** Reports the tasks of each machine that has stopped or resumed reporting, and renews the site leases. */
-    void tick(int taskCount) {
+    void tick() {
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if (workers.isAbsent(machine) ? absentMachines.add(machine) : absentMachines.remove(machine)) {
                 queueReports(reservations.listHostedOnMachine(machine).stream()
@@ -124,7 +133,8 @@ final class StatusReporter {
                 reportStatus(reservation);
             }
         }
-        siteLeases.tick(reservation -> describeForRenewal(reservation, taskCount), this::getRttNanos);
+        states.tick(reservation -> describeWithState(reservation).build());
+        siteLeases.tick(this::describeForRenewal, this::getRttNanos);
     }
 
     private long getRttNanos(String origin) {
@@ -194,22 +204,21 @@ final class StatusReporter {
     }
 
     /** Adds a running task's stored state, from which its origin can continue if this whole site is lost. */
-    private PlacementStatus describeForRenewal(Reservation reservation, int taskCount) {
+    private PlacementStatus.Builder describeWithState(Reservation reservation) {
         PlacementStatus.Builder status = describe(reservation);
-        if (isPrepared(reservation)) {
-            return status.build();
+        if (!isPrepared(reservation) && Checkpoints.hasState(reservation.getCheckpoint())) {
+            status.setCheckpoint(Checkpoints.raiseElapsed(
+                    reservation.getCheckpoint(), status.getCheckpoint().getElapsedMs()));
         }
-        if (reservation.getCheckpoint().hasBlob()) {
-            status.getCheckpointBuilder().setBlob(reservation.getCheckpoint().getBlob());
+        return status;
+    }
+
+    private PlacementStatus describeForRenewal(Reservation reservation) {
+        if (!states.isRotating(reservation.getOrigin())) {
+            return describeWithState(reservation).build();
         }
-        ByteString state = reservation.getCheckpoint().getState();
-        if (state.isEmpty() && !status.hasFailures()) {
-            return status.build();
-        }
-        if (taskCount > STATES_PER_RENEWAL && context.getRandom().nextInt(taskCount) >= STATES_PER_RENEWAL) {
-            return status.clearFailures().build();
-        }
-        status.getCheckpointBuilder().setState(state);
-        return status.build();
+        PlacementStatus.Builder status =
+                reservation.getCheckpoint().hasBlob() ? describeWithState(reservation) : describe(reservation);
+        return status.clearFailures().build();
     }
 }

@@ -122,6 +122,13 @@ public final class WorkerCommands {
                 toFrame(report.getIncarnation(), WorkerCommand.newBuilder().setReleaseAcknowledged(true)));
     }
 
+    /** Tells a worker, which need not have a lease, to delete a saved execution once the records so far have committed. */
+    public void acknowledgeSavedExecution(int node, long incarnation, long executionId) {
+        // A deposed leader could find nothing to record.
+        context.requireLeadership();
+        context.sendToNode(node, toFrame(incarnation, WorkerCommand.newBuilder().addRecordedExecutionIds(executionId)));
+    }
+
     /** Returns the suspensions and checkpoint requests. They depend on no record, so they need not wait for a commit. */
     public List<Output.NodeFrame> takeImmediateFrames() {
         List<Output.NodeFrame> frames = new ArrayList<>();

@@ -33,6 +33,9 @@ public final class WorkerLeases {
     /** How long a live worker may take to notice a new leader. */
     private static final long FIRST_REPORT_TIMEOUT = Timing.fromMillis(150);
 
+    /** How long a returning node's tasks wait for the copies of the large states that it has saved. */
+    private static final long SAVED_EXECUTION_TIMEOUT = Timing.fromMillis(10_000);
+
     private final LeaderContext context;
     private final SiteLeaseHolder siteLeases;
     private final Map<Integer, WorkerSession> sessionsByNode = new LinkedHashMap<>();
@@ -367,6 +370,11 @@ public final class WorkerLeases {
         return sessionsByNode.values().stream().anyMatch(session -> session.isLeaving() && session.registered);
     }
 
+    /** Returns whether a node has got SIGTERM and has not exited. */
+    public boolean isAnyLeaving() {
+        return sessionsByNode.values().stream().anyMatch(session -> session.isLeaving() && isReporting(session.node));
+    }
+
     /** Returns whether no process holds the lease of the machine's node. */
     public boolean isDead(int machine) {
         WorkerSession session = sessionsByMachine.get(machine);
@@ -413,6 +421,7 @@ public final class WorkerLeases {
         }
         return context.getAge(session.grantNanos) > Timing.addDrift(Timing.WORKER_LEASE)
                 && context.getObservedAge(Timing.NEVER) > REPORT_TIMEOUT
+                && !awaitsSavedExecutions(session)
                 && context.getLedger().findWorker(session.node) != null;
     }
 
@@ -429,8 +438,14 @@ public final class WorkerLeases {
         }
     }
 
+    private boolean awaitsSavedExecutions(WorkerSession session) {
+        return !session.registered
+                && context.getAge(session.savedSinceNanos) < SAVED_EXECUTION_TIMEOUT
+                && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT;
+    }
+
     private void register(WorkerSession session) {
-        if (session.shuttingDown) {
+        if (session.shuttingDown || awaitsSavedExecutions(session)) {
             return;
         }
         context.write(LedgerRecord.newBuilder()

@@ -42,6 +42,8 @@ final class WorkerSession {
     long unansweredSinceNanos = Timing.NEVER;
     long grantNanos;
     boolean renewalDue;
+    /** Since when the worker has reported saved executions, or {@link Timing#NEVER}. */
+    long savedSinceNanos = Timing.NEVER;
 
     WorkerSession(int node, long grantNanos) {
         this.node = node;
@@ -64,6 +66,11 @@ final class WorkerSession {
     }
 
     void recordReport(WorkerReport report, long nowNanos) {
+        if (!report.getHasSavedExecutions()) {
+            savedSinceNanos = Timing.NEVER;
+        } else if (savedSinceNanos == Timing.NEVER || incarnation != report.getIncarnation()) {
+            savedSinceNanos = nowNanos;
+        }
         incarnation = report.getIncarnation();
         reportSentNanos = report.getSentNanos();
         evacuating = report.getEvacuating();

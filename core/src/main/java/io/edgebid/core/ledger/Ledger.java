@@ -9,6 +9,7 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.CommitteeState;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
@@ -66,6 +67,7 @@ public final class Ledger {
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
     private final Map<List<String>, WitnessedLease> witnessedLeases = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
+    private final Map<Long, LateResult> lateResultsByExecutionId = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
     private ProcessNodes processNodes = ProcessNodes.getDefaultInstance();
     private int formatVersion;
@@ -178,9 +180,11 @@ public final class Ledger {
             case PUT_DEPARTURE ->
                 departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
             case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
+            case PUT_LATE_RESULT -> putLateResult(record.getPutLateResult());
+            case REMOVE_LATE_RESULT_EXECUTION_ID -> removeLateResult(record.getRemoveLateResultExecutionId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
-            case PUT_LATE_RESULT, REMOVE_LATE_RESULT_EXECUTION_ID, CHANGE_NOT_SET ->
+            case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
     }
@@ -273,6 +277,14 @@ public final class Ledger {
         return processNodes.getNodesList();
     }
 
+    public List<LateResult> listLateResults() {
+        return List.copyOf(lateResultsByExecutionId.values());
+    }
+
+    public @Nullable LateResult findLateResult(long executionId) {
+        return lateResultsByExecutionId.get(executionId);
+    }
+
     public @Nullable WorkerRecord findWorker(int node) {
         return workers.get(node);
     }
@@ -301,6 +313,19 @@ public final class Ledger {
     public long getWitnessedHistoryId(LeaseId lease) {
         WitnessedLease witnessed = witnessedLeases.get(toSitePair(lease));
         return witnessed != null && witnessed.getLease().equals(lease) ? witnessed.getHistoryId() : 0;
+    }
+
+    private void putLateResult(LateResult result) {
+        removeLateResult(result.getExecutionId());
+        lateResultsByExecutionId.put(result.getExecutionId(), result);
+        blobs.account(result.getCheckpoint(), 1);
+    }
+
+    private void removeLateResult(long executionId) {
+        LateResult removed = lateResultsByExecutionId.remove(executionId);
+        if (removed != null) {
+            blobs.account(removed.getCheckpoint(), -1);
+        }
     }
 
     private void setFormatVersion(int version) {
@@ -348,6 +373,9 @@ public final class Ledger {
         departuresByHoldId
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutDeparture(row)));
+        lateResultsByExecutionId
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutLateResult(row)));
         if (committeeState.hasCurrent()) {
             untimed.accept(LedgerRecord.newBuilder().setPutCommitteeState(committeeState));
         }

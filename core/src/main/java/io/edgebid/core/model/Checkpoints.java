@@ -18,6 +18,15 @@ public final class Checkpoints {
     public static final String TOO_LARGE_ERROR =
             "the latest checkpoint was dropped: it has more than 1048576 bytes, so the task is not moved";
 
+    public static final String LATE_STATE_ERROR =
+            "it restarted from an older checkpoint, since its last state was on a node that was down or cut off";
+
+    /** What a crash may lose. */
+    private static final long MAX_LOSS_MS = 10_000;
+
+    /** A running time is stored this often even without a new state, since only a leader's memory has it in between. */
+    private static final long RUNNING_TIME_INTERVAL_MS = 7000;
+
     private Checkpoints() {}
 
     /** Returns whether the state travels apart from its message, which may then arrive seconds late. */
@@ -47,6 +56,27 @@ public final class Checkpoints {
         return hasState(reported)
                 ? reported
                 : stored.toBuilder().mergeFrom(reported).build();
+    }
+
+    public static Checkpoint raiseElapsed(Checkpoint checkpoint, long elapsedMs) {
+        return elapsedMs > checkpoint.getElapsedMs()
+                ? checkpoint.toBuilder().setElapsedMs(elapsedMs).build()
+                : checkpoint;
+    }
+
+    /**
+     * Returns whether to store the running time of {@code reported}. It has a field of its own, since in the stored
+     * checkpoint it would outrank a state whose blob is still being copied.
+     */
+    public static boolean isRunningTimeDue(Checkpoint reported, Checkpoint stored, long storedRunningTimeMs) {
+        return reported.getElapsedMs() - Math.max(stored.getElapsedMs(), storedRunningTimeMs)
+                >= RUNNING_TIME_INTERVAL_MS;
+    }
+
+    /** Returns whether a task that has restarted without the state {@code late} has lost more than is promised. */
+    public static boolean isLoss(Checkpoint late, boolean plannedStop, Checkpoint stored) {
+        return hasNewerState(late, stored)
+                && (plannedStop || late.getElapsedMs() - stored.getElapsedMs() > MAX_LOSS_MS);
     }
 
     public static PlacementStatus removeBlob(PlacementStatus status) {

@@ -7,6 +7,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
@@ -42,6 +43,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private final PreparationDriver driver;
     private final TaskTable tasks;
     private final EventRecorder events;
+    private final ResultRecorder results;
     private final Map<String, PlacementStatus> progressByTaskId = new HashMap<>();
 
     public Origin(
@@ -56,6 +58,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.hosts = new HostInstructor(context, peers, leases);
         this.forwarding = new ForwardingUplink(context);
         this.writer = new TaskWriter(context, requests, events, forwarding);
+        this.results = new ResultRecorder(context, writer);
         this.preparations = new Preparations(context, leases, hosts, forwarding, writer, events);
         this.driver = new PreparationDriver(context, hosts, preparations);
         this.tasks = context.getLedger().getTasks();
@@ -93,7 +96,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     /** Stores the failures and the checkpoint error in a status, before the status has any other effect. */
-    void recordHistory(String site, PlacementStatus status, boolean stale) {
+    public void recordHistory(String site, PlacementStatus status, boolean stale) {
         if (!status.hasFailures() && !status.hasCheckpointError()) {
             return;
         }
@@ -153,6 +156,17 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 }
             }
             case UNRECOGNIZED -> {}
+        }
+    }
+
+    /** Takes the lasting facts of a status that has come through a witness, and so is no contact with its host. */
+    public void handleRelayedStatus(String host, PlacementStatus status) {
+        TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
+        boolean placed = task != null && Placements.matches(task.getPlacement(), host, status.getAttempt());
+        if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED || (status.getCompleted() && !placed)) {
+            handleStatus(host, status, /* stale= */ true);
+        } else {
+            results.recordResults(status);
         }
     }
 
@@ -233,9 +247,15 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     private void abandonPlacements(String host, Predicate<Placement> hasLostLease) {
-        for (TaskRecord task : tasks.listPlacedAt(host)) {
-            if (hasLostLease.test(task.getPlacement())) {
-                abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
+        for (TaskRecord listed : tasks.listPlacedAt(host)) {
+            if (hasLostLease.test(listed.getPlacement())) {
+                if (listed.getPlacement().getCompleted() && !TaskTable.hasEnded(listed)) {
+                    handleCompletion(listed, Placements.describeCompletion(listed));
+                }
+                TaskRecord task = tasks.findById(listed.getSpec().getId());
+                if (task != null && task.getEpoch() == listed.getEpoch() && task.hasPlacement()) {
+                    abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
+                }
                 context.endTransaction();
             }
         }
@@ -243,6 +263,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     public PreparationDriver getDriver() {
         return driver;
+    }
+
+    public ResultRecorder getResults() {
+        return results;
     }
 
     Preparations getPreparations() {
@@ -356,6 +380,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                     .build();
         }
         boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
+        if (!context.isLocal(host)) {
+            placement = results.mergeProgress(
+                    placement, status, stateChanged ? status.getCheckpoint() : task.getCheckpoint());
+        }
         if (!stateChanged && placement.equals(task.getPlacement())) {
             return;
         }
@@ -402,7 +430,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
         // A host that was cut off may have completed the task before its lease ended.
         if (task != null
-                && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                && Placements.isCompletion(status)
                 && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch())
                 && !Placements.isOwedNewSpec(task)) {
             end(
@@ -413,7 +441,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
         // The release also acknowledges a late completion. A deposed leader would not know its successor's attempts.
         context.requireLeadership();
-        context.send(site, Placements.createRelease(status.getAttempt()));
+        if (task == null || TaskTable.hasEnded(task) || Placements.isCompletion(status)) {
+            context.send(site, Placements.createRelease(status.getAttempt()));
+        } else {
+            results.recordResults(status);
+            context.send(site, Placements.createActiveRelease(status.getAttempt()));
+        }
     }
 
     /** The host has released the task, or its hold expired before the confirm arrived. */
@@ -430,8 +463,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     private void takeBack(TaskRecord task, PlacementStatus status) {
-        progressByTaskId.put(task.getSpec().getId(), status);
-        abandonPlacement(writer.answerPlaced(task.toBuilder(), Start.FAULT));
+        progressByTaskId.remove(task.getSpec().getId());
+        // The host's last state is its newest, even if a restart there has set the running time back.
+        Checkpoint last = Checkpoints.raiseElapsed(
+                Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint()),
+                task.getCheckpoint().getElapsedMs());
+        abandonPlacement(writer.answerPlaced(task.toBuilder().setCheckpoint(last), Start.FAULT));
         context.send(task.getPlacement().getSite(), Placements.createRelease(status.getAttempt()));
     }
 
@@ -445,6 +482,9 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 && progress.getCheckpoint().getElapsedMs()
                         >= task.getCheckpoint().getElapsedMs()) {
             task.setCheckpoint(Checkpoints.merge(task.getCheckpoint(), progress.getCheckpoint()));
+        }
+        if (task.getPlacement().getRunningTimeMs() > task.getCheckpoint().getElapsedMs()) {
+            task.getCheckpointBuilder().setElapsedMs(task.getPlacement().getRunningTimeMs());
         }
         if (cutOver(task.clearPlacement())) {
             return;

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.MoveCause;
@@ -8,6 +9,8 @@ import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.PlacementPhase;
+import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.Suspend;
@@ -85,6 +88,30 @@ public final class Placements {
     /** For an attempt that cannot be running. If the message is lost, a hold expires and a commitment is reported again. */
     static SiteMessage.Builder createRelease(Attempt attempt) {
         return SiteMessage.newBuilder().setRelease(Release.newBuilder().setAttempt(attempt));
+    }
+
+    /** As {@link #createRelease}, for a task that has not ended. Its host keeps a completion that the origin has missed. */
+    static SiteMessage.Builder createActiveRelease(Attempt attempt) {
+        return SiteMessage.newBuilder()
+                .setRelease(Release.newBuilder().setAttempt(attempt).setTaskActive(true));
+    }
+
+    /** Returns whether the task has completed, although its execution may still be exiting. */
+    public static boolean isCompletion(PlacementStatus status) {
+        return status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
+    }
+
+    /** Returns the status that the host would have sent once the completed task's execution had exited. */
+    static PlacementStatus describeCompletion(TaskRecord task) {
+        Placement placement = task.getPlacement();
+        return PlacementStatus.newBuilder()
+                .setAttempt(toAttempt(task.getSpec().getId(), placement))
+                .setEpoch(task.getEpoch())
+                .setPhase(PlacementPhase.PLACEMENT_PHASE_COMPLETED)
+                .setMachine(placement.getMachine())
+                .setFencingToken(placement.getFencingToken())
+                .setCheckpoint(Checkpoints.raiseElapsed(task.getCheckpoint(), placement.getRunningTimeMs()))
+                .build();
     }
 
     /** Only a task that has started has a token and an endpoint that a client may use. */

@@ -1,6 +1,8 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.NotReadyReasons;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -52,6 +54,20 @@ final class ReportedStatus {
                 .addAllDeviceIds(status.getDeviceIdsList())
                 .setAwaitingExecution(false)
                 .setReady(!started && placement.getReady())
+                .build();
+    }
+
+    /** Takes what the origin must know if it loses the host: the running time, and a completion before the exit. */
+    static Placement mergeProgress(Placement placement, PlacementStatus status, Checkpoint stored) {
+        boolean runningTimeDue =
+                Checkpoints.isRunningTimeDue(status.getCheckpoint(), stored, placement.getRunningTimeMs());
+        if (!runningTimeDue && (placement.getCompleted() || !status.getCompleted())) {
+            return placement;
+        }
+        return placement.toBuilder()
+                .setRunningTimeMs(Math.max(
+                        placement.getRunningTimeMs(), status.getCheckpoint().getElapsedMs()))
+                .setCompleted(placement.getCompleted() || status.getCompleted())
                 .build();
     }
 

@@ -32,6 +32,7 @@ final class ExecutionRunner {
     private final HeldLeases leases;
     private final PreparationRunner preparations;
     private final BlobStore blobs;
+    private final SavedExecutions saved;
     private final ExecutionListener listener;
     private final LongConsumer onChanged;
     private final Map<Long, RunningExecution> running = new LinkedHashMap<>();
@@ -56,6 +57,7 @@ final class ExecutionRunner {
             HeldLeases leases,
             PreparationRunner preparations,
             BlobStore blobs,
+            SavedExecutions saved,
             ExecutionListener listener,
             LongConsumer onChanged) {
         this.executor = executor;
@@ -63,6 +65,7 @@ final class ExecutionRunner {
         this.leases = leases;
         this.preparations = preparations;
         this.blobs = blobs;
+        this.saved = saved;
         this.listener = listener;
         this.onChanged = onChanged;
     }
@@ -89,8 +92,11 @@ final class ExecutionRunner {
     List<ExecutionStatus> describeAll(long nowNanos) {
         changes.clear();
         List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
-        // Without a leader no checkpoint is stored and no blob is deleted, so periodic ones would only fill the disk.
+        // Without a leader no checkpoint is stored and no blob is deleted, so periodic ones go to this node's disk.
         boolean hasLeader = nowNanos < leases.getExpiryNanos(null);
+        if (!hasLeader && !running.isEmpty()) {
+            saved.offerSnapshots(running.values().stream().map(RunningExecution::describeForDisk), nowNanos);
+        }
         running.values()
                 .forEach(execution -> statuses.add(
                         hasLeader
@@ -136,6 +142,7 @@ final class ExecutionRunner {
             stopExecution(executionId, StopReason.STOP_REASON_CANCELLED, nowNanos);
         }
         stopped.remove(executionId);
+        saved.forgetExecution(executionId);
         deferredStarts.remove(executionId);
     }
 
@@ -285,6 +292,9 @@ final class ExecutionRunner {
             if (execution.takeFirstReadiness()) {
                 listener.onExecutionReady(execution.assignment, nowNanos);
             }
+            if (execution.takeCompletion()) {
+                saved.putResult(execution.describeForDisk(), nowNanos);
+            }
             changes.add(execution.describeProgress(/* withState= */ false));
         }
     }
@@ -318,6 +328,10 @@ final class ExecutionRunner {
         running.remove(status.getExecutionId());
         stopped.put(status.getExecutionId(), status);
         changes.add(status);
+        ExecutionStatus result = execution.describeForDisk();
+        if (result.getCompleted() || !execution.cancelled) {
+            saved.putResult(result, nowNanos);
+        }
         if (!execution.isKilled()) {
             StopReason reason = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED
                     ? StopReason.STOP_REASON_COMPLETED
@@ -337,8 +351,7 @@ final class ExecutionRunner {
             if (!leases.isKillDue(leases.getRunningExpiryNanos(execution.siteLease), nowNanos)) {
                 trackExpiry(execution);
             } else if (!execution.isKilled()) {
-                execution.stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
-                execution.execution.kill();
+                execution.kill();
                 leaseExpiryCount++;
                 remainingKillStepCount = KILL_TIMEOUT_STEP_COUNT;
                 listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);

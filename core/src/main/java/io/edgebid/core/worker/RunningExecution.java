@@ -18,6 +18,9 @@ final class RunningExecution {
     /** Every second heartbeat. This limits the ledger writes that a task can cause. */
     private static final long CHECKPOINT_INTERVAL = 2 * Timing.WORKER_HEARTBEAT_INTERVAL - Timing.TICK_INTERVAL;
 
+    private static final String INTERRUPTED_STOP_ERROR =
+            "its lease ended before it had stopped, so any work after its last checkpoint is lost";
+
     final Assignment assignment;
     final TaskExecutor.Execution execution;
     final HeldLeases.@Nullable SiteLease siteLease;
@@ -36,6 +39,9 @@ final class RunningExecution {
     private long checkpointNanos;
     private long revision;
     private boolean ended;
+    private boolean killed;
+    private boolean killedWhileStopping;
+    private boolean completionTaken;
     private boolean hasBeenReady;
     private boolean described;
     private long requestId;
@@ -74,7 +80,27 @@ final class RunningExecution {
     }
 
     boolean isKilled() {
-        return stopReason == StopReason.STOP_REASON_LEASE_EXPIRED;
+        return killed;
+    }
+
+    /** Ends the execution because a lease is over. A task that has completed stays so. */
+    void kill() {
+        killed = true;
+        if (hasCompleted()) {
+            stopReason = StopReason.STOP_REASON_COMPLETED;
+        } else if (stopReason == null) {
+            stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
+        } else {
+            killedWhileStopping = !cancelled && !execution.getProgress().hasEnded();
+        }
+        execution.kill();
+    }
+
+    /** Returns true once, when the task has completed, although its process may still be exiting. */
+    boolean takeCompletion() {
+        boolean first = !completionTaken && hasCompleted();
+        completionTaken |= first;
+        return first;
     }
 
     boolean isComplete() {
@@ -84,7 +110,10 @@ final class RunningExecution {
     /** Returns whether the next status would have a new revision, or be its first, or the first after it became ready. */
     boolean hasChanged() {
         TaskExecutor.Progress progress = getProgress();
-        return !described || isNewRevision(progress) || isFirstReadiness(progress);
+        return !described
+                || isNewRevision(progress)
+                || isFirstReadiness(progress)
+                || (!completionTaken && hasCompleted());
     }
 
     /** Returns true once, when the execution is first ready. */
@@ -149,6 +178,7 @@ final class RunningExecution {
                                 : runningTime.createCheckpoint(ByteString.EMPTY))
                 .setCheckpointRequestId(withState ? answeredRequestId : 0)
                 .setEndpoint(progress.endpoint())
+                .setCompleted(hasCompleted())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();
     }
@@ -184,6 +214,37 @@ final class RunningExecution {
         return status.build();
     }
 
+    /** Returns what {@link SavedExecutions} keeps. Its phase is STOPPED only if its state is that of an orderly stop. */
+    ExecutionStatus describeForDisk() {
+        TaskExecutor.Progress progress = getProgress();
+        boolean completed = hasCompleted() || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
+        // As in its ordinary status, a completion has no blob.
+        boolean withState = !completed || progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
+        return ExecutionStatus.newBuilder()
+                .setExecutionId(assignment.getExecutionId())
+                .setPhase(
+                        ended && stopReason != null && !killed
+                                ? ExecutionPhase.EXECUTION_PHASE_STOPPED
+                                : ExecutionPhase.EXECUTION_PHASE_STARTED)
+                .setCompleted(completed)
+                .setAssignment(assignment.toBuilder().clearCheckpoint())
+                .setCheckpoint(runningTime.createCheckpoint(withState ? progress.state() : ByteString.EMPTY))
+                .setCheckpointError(describeCheckpointError(progress))
+                .build();
+    }
+
+    private boolean hasCompleted() {
+        return stopReason == StopReason.STOP_REASON_COMPLETED || execution.hasCompleted();
+    }
+
+    private String describeCheckpointError(TaskExecutor.Progress progress) {
+        boolean stopInterrupted = killedWhileStopping
+                && (!progress.state().isEmpty() || Checkpoints.hasState(assignment.getCheckpoint()));
+        return stopInterrupted && progress.checkpointError().isEmpty()
+                ? INTERRUPTED_STOP_ERROR
+                : progress.checkpointError();
+    }
+
     private TaskExecutor.Progress getProgress() {
         return checkpoints.limitState(execution.getProgress());
     }
@@ -193,7 +254,7 @@ final class RunningExecution {
                 .setExecutionId(assignment.getExecutionId())
                 .setRevision(statusRevision)
                 .addAllSlots(progress.slots())
-                .setCheckpointError(progress.checkpointError());
+                .setCheckpointError(describeCheckpointError(progress));
     }
 
     private boolean isFirstReadiness(TaskExecutor.Progress progress) {

@@ -87,6 +87,11 @@ public interface TaskExecutor {
         /** Asks for a last checkpoint and ends the execution, which may take time. */
         void stop();
 
+        /** Returns whether the task has reported its completion, which can be long before the execution ends. */
+        default boolean hasCompleted() {
+            return false;
+        }
+
         /** Returns whether it has ended because of another task, so that it restarts without a failure being counted. */
         default boolean isInterrupted() {
             return false;

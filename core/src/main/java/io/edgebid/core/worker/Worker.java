@@ -12,6 +12,7 @@ import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of the exchange with its site's leader: applies the commands in order, and sends the reports. */
@@ -30,6 +31,7 @@ public final class Worker {
     private final HeldLeases leases;
     private final PreparationRunner preparations;
     private final ExecutionRunner executions;
+    private final SavedExecutions saved;
     private long heartbeatNanos = Timing.NEVER;
     private long commandNanos = Timing.NEVER;
     private long term;
@@ -43,6 +45,7 @@ public final class Worker {
             long incarnation,
             TaskExecutor executor,
             BlobStore blobs,
+            ExecutionStore store,
             ExecutionListener listener,
             Consumer<WorkerReport> reportSender) {
         this.incarnation = incarnation;
@@ -52,8 +55,23 @@ public final class Worker {
         this.models = new ModelCache(executor, listener, this::listTasks);
         this.leases = new HeldLeases(executor.getKillMarginNanos());
         this.preparations = new PreparationRunner(executor, models, blobs, this::reportChanges);
-        this.executions =
-                new ExecutionRunner(executor, models, leases, preparations, blobs, listener, this::reportChanges);
+        this.saved = new SavedExecutions(store, blobs);
+        this.executions = new ExecutionRunner(
+                executor, models, leases, preparations, blobs, saved, listener, this::reportChanges);
+    }
+
+    /** Takes what an earlier process of this node has left in the {@link ExecutionStore}. Called before the first step. */
+    public void recoverExecutions(List<ExecutionStatus> statuses, long nowNanos) {
+        saved.recoverExecutions(statuses, nowNanos);
+    }
+
+    public boolean isIdle() {
+        return executions.isIdle();
+    }
+
+    /** Returns whether the disk has each result that no leader has recorded. */
+    public boolean isFlushed() {
+        return saved.isFlushed();
     }
 
     /** Sets the site's machines, of which this worker has those of {@code node}. Until then it keeps no idle model. */
@@ -88,7 +106,8 @@ public final class Worker {
 
     /** Lists the blobs that this worker may still report. */
     public List<BlobReference> listBlobs() {
-        return executions.listBlobs();
+        return Stream.concat(executions.listBlobs().stream(), saved.streamBlobs())
+                .toList();
     }
 
     /** Returns how many executions were killed because a lease ended. */
@@ -100,6 +119,8 @@ public final class Worker {
     public void step(long nowNanos) {
         models.step(nowNanos);
         executions.step(nowNanos);
+        markLateResults(nowNanos);
+        saved.step(nowNanos);
         if (evacuation != null && !mayEvacuate(evacuation, nowNanos)) {
             stopExecutions(nowNanos);
         }
@@ -117,6 +138,12 @@ public final class Worker {
 
     public void sendHeartbeat(long nowNanos) {
         heartbeatNanos = nowNanos;
+        markLateResults(nowNanos);
+        if (saved.hasLateResults()) {
+            reportSender.accept(createReport(nowNanos)
+                    .addAllSavedExecutions(saved.listReports())
+                    .build());
+        }
         List<ExecutionStatus> statuses = executions.describeAll(nowNanos);
         List<List<ExecutionStatus>> parts = FrameLimits.splitList(statuses, FrameLimits.MAX_LIST_BYTES);
         // A release must not overtake a final checkpoint. The list shrinks to one part as the leader records them.
@@ -139,6 +166,7 @@ public final class Worker {
     public void handleCommand(WorkerCommand command, long nowNanos) {
         // Before any renewal: the leader may already have restarted these tasks elsewhere.
         executions.stopExpired(nowNanos);
+        markLateResults(nowNanos);
         if (nowNanos - commandNanos > Timing.WORKER_LEASE) {
             // An overtaken command can no longer start anything, and one wrong number must not hide every later one.
             term = 0;
@@ -151,7 +179,15 @@ public final class Worker {
         if (command.getWorkerLeaseNanos() > 0 && command.getLeaseStartNanos() > nowNanos) {
             return;
         }
+        if (command.getRecordedExecutionIdsCount() > 0 && saved.hasLateResults()) {
+            command.getRecordedExecutionIdsList().forEach(saved::removeExecution);
+            if (!saved.hasLateResults()) {
+                // The leader is waiting for this before it grants a lease.
+                sendHeartbeat(nowNanos);
+            }
+        }
         if (command.getReleaseAcknowledged() && releaseCallback != null) {
+            saved.forgetAll();
             Runnable callback = releaseCallback;
             releaseCallback = null;
             callback.run();
@@ -236,6 +272,12 @@ public final class Worker {
         return tasks;
     }
 
+    private void markLateResults(long nowNanos) {
+        if (!leases.isCovered(null, nowNanos)) {
+            saved.markResultsLate(nowNanos);
+        }
+    }
+
     private boolean isReleased() {
         return shuttingDown && executions.isIdle();
     }
@@ -266,6 +308,7 @@ public final class Worker {
                 .setEvacuating(evacuation != null)
                 .setShuttingDown(shuttingDown)
                 .setDiskSlow(blobs.isDiskSlow())
+                .setHasSavedExecutions(saved.hasLateResults())
                 .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())

@@ -30,7 +30,8 @@ class WorkerPreparationTest {
     private final List<WorkerReport> reports = new ArrayList<>();
     private final ManualBlobStore blobs = new ManualBlobStore();
     private final ManualExecutor executor = new ManualExecutor();
-    private final Worker worker = new Worker(INCARNATION, executor, blobs, new ExecutionListener() {}, reports::add);
+    private final Worker worker = new Worker(
+            INCARNATION, executor, blobs, (_, onSaved) -> onSaved.run(), new ExecutionListener() {}, reports::add);
 
     @Test
     void reportsEachRevisionAsSoonAsItIsPrepared() {

@@ -42,7 +42,12 @@ class WorkerTest {
     private final List<WorkerReport> reports = new ArrayList<>();
     private final ManualBlobStore blobs = new ManualBlobStore();
     private final Worker worker = new Worker(
-            INCARNATION, (_, _, _, onEnded) -> new ManualExecution(onEnded), blobs, new EventRecorder(), reports::add);
+            INCARNATION,
+            (_, _, _, onEnded) -> new ManualExecution(onEnded),
+            blobs,
+            (_, onSaved) -> onSaved.run(),
+            new EventRecorder(),
+            reports::add);
     private boolean slowStops;
     private boolean loading;
 

@@ -92,6 +92,22 @@ public final class FaultTimeline {
                 .count();
     }
 
+    /** Returns whether the city's only fault in the interval is the cut of one link, which leaves a witness in reach. */
+    boolean isOnlyOneLinkCut(Interval interval) {
+        List<Partition> cuts = partitions.stream()
+                .filter(partition -> partition.outage().overlaps(interval))
+                .map(PartitionOutage::partition)
+                .toList();
+        if (cuts.size() != 1 || outagesBySite.size() <= 2) {
+            return false;
+        }
+        List<String> others = cuts.getFirst().others();
+        return others != null
+                && others.size() == 1
+                && cuts.getFirst().sites().size() == 1
+                && outagesBySite.keySet().stream().noneMatch(site -> hasMachineOutage(site, interval));
+    }
+
     boolean hasCrash(String site, int machine, Interval interval) {
         return streamMachineOutages(site)
                 .anyMatch(outage -> outage.machine() == machine

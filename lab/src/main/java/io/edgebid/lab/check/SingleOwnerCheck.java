@@ -170,7 +170,8 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             Interval revocationCauses =
                     beforeRerun.extendBy(0, (mayHaveFailover ? MAX_FAILOVER_US : 0) - MIN_REVOCATION_US);
             List<Outage> disconnections = faults.listDisconnections(submit.site(), completed.site());
-            if (disconnections.stream().anyMatch(outage -> outage.overlaps(revocationCauses))) {
+            if (disconnections.stream().anyMatch(outage -> outage.overlaps(revocationCauses))
+                    && !faults.isOnlyOneLinkCut(beforeRerun)) {
                 outages.addAll(disconnections);
             }
         }

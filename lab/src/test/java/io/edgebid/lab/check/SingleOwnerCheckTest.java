@@ -7,8 +7,10 @@ import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
+import io.edgebid.lab.scenario.WorkloadEvent.Heal;
 import io.edgebid.lab.scenario.WorkloadEvent.Isolate;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
+import io.edgebid.lab.scenario.WorkloadEvent.Partition;
 import io.edgebid.lab.scenario.WorkloadEvent.Pause;
 import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import java.util.Collections;
@@ -187,6 +189,18 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addRun("a", ORIGIN, 0, rerunMs, END_MS, null);
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_COMPLETION).toArray(Rule[]::new));
+    }
+
+    @Test
+    void excusesRerunAfterALinkCutOnlyIfTheWitnessFailedToo() {
+        record.addSubmit(0, "a", createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 1000, Reason.COMPLETED)
+                .addFault(new Partition(500.0, List.of(HOST), List.of(ORIGIN), null))
+                .addFault(new Heal(10_000.0))
+                .addRun("a", ORIGIN, 0, 6000, END_MS, null);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+        record.addCrash(DISTANT, 0, 900, 9000);
+        assertNoViolation();
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task completes on a worker that stays isolated until its lease is over. */
 class LateCompletionTest {
@@ -114,6 +115,21 @@ class LateCompletionTest {
         city.advanceMillis(1000);
 
         assertNoRepetition();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a machine that is cut off looks the same before and after its task's completion",
+            withExceptions = AssertionError.class)
+    void taskIsNotRepeatedOnAFreeMachine() {
+        CityFixture spacious = CityFixture.builder().addSite("origin", 4, 1).startCity();
+        spacious.submitPinnedTask("origin", createTask("chat").setDurationMs(1000), 3);
+        spacious.advanceMillis(LOAD_MILLIS + 100);
+
+        spacious.isolateNode(spacious.getNode("origin", 3));
+        spacious.advanceMillis(10_000);
+
+        assertThat(spacious.listExecutions("chat")).hasSize(1);
     }
 
     private FrameCapture healAndIntercept(Predicate<Transmission> condition) {

@@ -87,7 +87,12 @@ public final class BlobService implements BlobStore {
         this.inSiteSender = new BlobSender(loop, sender, blobs, buffers, () -> IN_SITE_RATE_MBPS);
         // Other sites spread their requests over the voters.
         this.crossSiteSender = new BlobSender(
-                loop, sender, blobs, buffers, () -> (double) resolveRateMbps(owner.getSite()) / Site.VOTER_COUNT);
+                loop,
+                sender,
+                blobs,
+                buffers,
+                () -> (double) resolveRateMbps(owner.getSite())
+                        / owner.getSite().listInitialVoters().size());
     }
 
     /** Reads the names of the stored blobs, which blocks. */

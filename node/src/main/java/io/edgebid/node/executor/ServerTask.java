@@ -321,8 +321,14 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     }
 
     @Override
-    public void onCompleted() {
+    public synchronized void onCompleted() {
         stop();
+        notifyWorker();
+    }
+
+    @Override
+    public synchronized boolean hasCompleted() {
+        return reports.hasCompleted();
     }
 
     @Override

@@ -125,6 +125,12 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
     @Override
     public void onCompleted() {
         stop();
+        notifyWorker();
+    }
+
+    @Override
+    public boolean hasCompleted() {
+        return reports.hasCompleted();
     }
 
     @Override

@@ -50,6 +50,10 @@ final class TaskReports {
         }
     }
 
+    boolean hasCompleted() {
+        return completed;
+    }
+
     /** {@code notReadyReason} counts only if the execution {@code hasBeenReady}. */
     Progress describeProgress(boolean hasBeenReady, String notReadyReason) {
         return new Progress(

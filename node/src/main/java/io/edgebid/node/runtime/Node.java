@@ -32,6 +32,7 @@ import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.replication.ReplicatedLog;
 import io.edgebid.node.replication.SiteLog;
+import io.edgebid.node.storage.ExecutionFile;
 import io.edgebid.node.validation.FrameFilter;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final LedgerReplica replica;
     private final ReplicatedLog log;
     private final BlobService blobs;
+    private final ExecutionFile executionFile;
     private final Worker worker;
     private final FallbackLease fallbackLease;
     private final Gateway gateway;
@@ -77,10 +79,12 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         Site site = getOwnSite();
         long incarnation = platform.random().nextLong();
         this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
+        this.executionFile = new ExecutionFile(loop, platform.disk());
         this.worker = new Worker(
                 incarnation,
                 executor,
                 blobs,
+                executionFile,
                 observer,
                 report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
         worker.setMachines(site.machines(), settings.id().index());
@@ -97,6 +101,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     public void start() {
         blobs.start();
+        worker.recoverExecutions(executionFile.readExecutions(), loop.nanoTime());
         log.start();
         stepWorker();
     }

@@ -16,6 +16,9 @@ final class NodeLifecycle {
     /** When a whole site is stopped, its voters hear within this time that other workers still need their quorum. */
     private static final long VOTER_EXIT_DELAY = Timing.fromMillis(300);
 
+    /** How long a node whose tasks have stopped waits for its own disk, which may have stalled. */
+    private static final long FLUSH_TIMEOUT = Timing.fromMillis(20_000);
+
     private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
 
     private final EventLoop loop;
@@ -25,6 +28,7 @@ final class NodeLifecycle {
     private final LeaderTracker leaders;
     private long workerStoppingNanos;
     private long shutdownDeadlineNanos;
+    private long workerBusyNanos;
     private boolean joined;
     private boolean stopping;
     private boolean leaseReleased;
@@ -70,6 +74,7 @@ final class NodeLifecycle {
         stopping = true;
         log.transferLeadership(() -> {
             workerStoppingNanos = loop.nanoTime();
+            workerBusyNanos = loop.nanoTime();
             shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
             worker.shutDown(loop.nanoTime(), evacuationNanos, () -> {
                 leaseReleased = true;
@@ -85,8 +90,13 @@ final class NodeLifecycle {
         boolean handingOver = !leaseReleased && nowNanos < worker.getLeaseExpiryNanos();
         boolean idle =
                 (leaseReleased && !gateway.hasOpenCalls()) || (!handingOver && nowNanos >= shutdownDeadlineNanos);
+        if (!worker.isIdle()) {
+            // A fallback lease lets tasks finish their stop without a leader.
+            workerBusyNanos = nowNanos;
+        }
+        boolean saved = worker.isIdle() && (worker.isFlushed() || nowNanos - workerBusyNanos >= FLUSH_TIMEOUT);
         long latestStoppingNanos = Math.max(workerStoppingNanos, leaders.getWorkerStoppingNanos());
-        if (idle && (!log.isVoter() || nowNanos - latestStoppingNanos >= VOTER_EXIT_DELAY)) {
+        if (idle && saved && (!log.isVoter() || nowNanos - latestStoppingNanos >= VOTER_EXIT_DELAY)) {
             stopped = true;
             onIdle.run();
         } else {

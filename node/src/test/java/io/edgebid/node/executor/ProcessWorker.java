@@ -57,7 +57,7 @@ final class ProcessWorker implements AutoCloseable {
                 modelStates.add(entry.state());
             }
         };
-        worker = new Worker(1, executor, new UnusedBlobStore(), listener, reports::add);
+        worker = new Worker(1, executor, new UnusedBlobStore(), (_, onSaved) -> onSaved.run(), listener, reports::add);
         loop.execute(this::stepWorker);
     }
 

@@ -197,9 +197,7 @@ final class ConvergenceCheck {
         boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED) || hasOutcome(task, RequestOutcome.CANCELLING);
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
         return switch (view.getState()) {
-            case TASK_STATE_COMPLETED ->
-                (!cancelled || mayHaveRerunWhenCancelled(task, run))
-                        && task.executions().stream().anyMatch(execution -> execution.stopReason() == Reason.COMPLETED);
+            case TASK_STATE_COMPLETED -> (!cancelled || mayHaveRerunWhenCancelled(task, run)) && task.hasCompleted();
             case TASK_STATE_CANCELLED ->
                 !completed
                         && task.requests().stream()

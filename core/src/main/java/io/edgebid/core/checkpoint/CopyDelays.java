@@ -1,0 +1,64 @@
+package io.edgebid.core.checkpoint;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.TaskRecord;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Gives a task a checkpoint error while its large states reach its origin too slowly for a crash to lose only 10 s. */
+final class CopyDelays {
+    private static final String DELAY_ERROR = "its origin's copy of its checkpoint is behind, so the loss of its host"
+            + " may lose more than 10 s: large checkpoints exceed the host's checkpoint_rate_mbps, or a link or disk is slow";
+
+    /** What is left of the 10 s after the interval between a task's blobs, their copies at the host, and a renewal. */
+    private static final long MAX_DELAY = Timing.fromMillis(5000);
+
+    /** @param sinceNanos the origin has had every state that its host reported before this */
+    private record Delay(long sinceNanos, long reportNanos) {}
+
+    private final LeaderContext context;
+    /** In the order of their last reports. */
+    private final SequencedMap<String, Delay> delaysByTaskId = new LinkedHashMap<>();
+
+    CopyDelays(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** Returns the current host's status with the error set or cleared. {@code waiting} says that its blob is not stored. */
+    PlacementStatus markStatus(TaskRecord task, PlacementStatus status, boolean waiting) {
+        long nowNanos = context.getNowNanos();
+        while (!delaysByTaskId.isEmpty()
+                && nowNanos - delaysByTaskId.firstEntry().getValue().reportNanos() > Timing.LINK_TIMEOUT) {
+            delaysByTaskId.pollFirstEntry();
+        }
+        String taskId = task.getSpec().getId();
+        boolean shown = task.getCheckpointError().equals(DELAY_ERROR);
+        Delay delay = delaysByTaskId.get(taskId);
+        if (waiting) {
+            // An earlier leader's error stands until a copy has arrived.
+            long sinceNanos = delay != null ? delay.sinceNanos() : shown ? Timing.NEVER : nowNanos;
+            delay = new Delay(sinceNanos, nowNanos);
+            delaysByTaskId.putLast(taskId, delay);
+        } else if (Checkpoints.hasState(status.getCheckpoint())) {
+            delaysByTaskId.remove(taskId);
+            delay = null;
+        }
+        boolean delayed = delay == null
+                ? shown && !Checkpoints.hasState(status.getCheckpoint())
+                : nowNanos - delay.sinceNanos() > MAX_DELAY;
+        return status.getCheckpointError().isEmpty() && (delayed || shown)
+                ? status.toBuilder()
+                        .setCheckpointError(delayed ? DELAY_ERROR : "")
+                        .build()
+                : status;
+    }
+
+    /** The origin has stored the state of a status that arrived at {@code reportNanos}. */
+    void recordCopy(String taskId, long reportNanos) {
+        delaysByTaskId.computeIfPresent(
+                taskId, (_, delay) -> new Delay(Math.max(delay.sinceNanos(), reportNanos), delay.reportNanos()));
+    }
+}

@@ -1,0 +1,77 @@
+package io.edgebid.core.host;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Formats;
+import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what a worker has saved of an execution that may be over in the ledger. Such a status ends no execution, since
+ * its process may have outlived its node. The end of the worker's lease does that.
+ */
+record SavedExecutionRecorder(
+        LeaderContext context,
+        LateResults lateResults,
+        Consumer<Reservation.Builder> updater,
+        Consumer<Reservation> reporter) {
+    /** The site has the status's blob. {@code acknowledge} runs once the worker need not keep the status. */
+    void recordExecution(ExecutionStatus status, Runnable acknowledge) {
+        Reservation reservation = findReservation(status.getAssignment());
+        boolean latest = reservation != null
+                && FencingToken.of(reservation.getEpoch(), reservation.getStartCount())
+                        == status.getAssignment().getFencingToken();
+        if (reservation != null && latest) {
+            storeResult(reservation, status);
+        } else if (reservation != null
+                && Checkpoints.isLoss(
+                        status.getCheckpoint(),
+                        status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STOPPED,
+                        reservation.getCheckpoint())) {
+            reporter.accept(
+                    context.writeReservation(reservation.toBuilder().setCheckpointError(Checkpoints.LATE_STATE_ERROR)));
+        }
+        // The origin may be about to release any other reservation.
+        boolean continuesHere =
+                reservation != null && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED;
+        if (status.getCompleted() || (!continuesHere && Checkpoints.hasState(status.getCheckpoint()))) {
+            lateResults.addResult(status, status.getCompleted(), acknowledge);
+        } else {
+            acknowledge.run();
+        }
+    }
+
+    private void storeResult(Reservation reservation, ExecutionStatus status) {
+        Reservation.Builder changed = reservation.toBuilder();
+        if (status.getCheckpoint().getElapsedMs() > reservation.getCheckpoint().getElapsedMs()) {
+            changed.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), status.getCheckpoint()));
+            ExecutionRecorder.copyCheckpointError(status, changed);
+        }
+        if (status.getCompleted() && reservation.getExecutionId() == 0) {
+            changed.setState(ReservationState.RESERVATION_STATE_COMPLETED);
+        } else if (status.getCompleted() && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            changed.setCompleted(true);
+        }
+        updater.accept(changed);
+    }
+
+    /** After a restore, a hold id may name another task. */
+    private @Nullable Reservation findReservation(Assignment assignment) {
+        Reservation reservation = context.getLedger().getReservations().findByHoldId(assignment.getHoldId());
+        return reservation != null
+                        && reservation.getEpoch() != 0
+                        && reservation.getOrigin().equals(assignment.getOrigin())
+                        && reservation
+                                .getSpec()
+                                .getId()
+                                .equals(assignment.getSpec().getId())
+                ? reservation
+                : null;
+    }
+}

@@ -1,0 +1,106 @@
+package io.edgebid.core.host;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.RelayedStatus;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.SiteMessage;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Sends the states and completions that a lease renewal cannot deliver: those of an origin with too many tasks here, in
+ * turn, and those of a silent origin, to its witnesses.
+ */
+final class StateSender {
+    /** Keeps a renewal, on which the lease depends, at about 1 MiB. */
+    private static final int MAX_STATES_PER_RENEWAL = 256;
+    /** Each task has one turn in this many ticks, so that even after a lost message a crash loses less than 10 s. */
+    private static final int TICKS_PER_ROTATION = 30;
+
+    /** The same for an origin with few tasks here. */
+    private static final int TICKS_PER_RENEWAL = (int) (Timing.SITE_LEASE_RENEWAL_INTERVAL / Timing.TICK_INTERVAL);
+    /** Longer than a failover of the origin, and well within the shortest lease. */
+    private static final long RELAY_SILENCE = Timing.fromMillis(1000);
+
+    private final LeaderContext context;
+    private final PeerTable peers;
+    private final Set<String> rotatingOrigins = new HashSet<>();
+    private long tickCount;
+
+    StateSender(LeaderContext context, PeerTable peers) {
+        this.context = context;
+        this.peers = peers;
+    }
+
+    /** Returns whether the origin gets its states from {@link #tick} instead of with each renewal. */
+    boolean isRotating(String origin) {
+        return rotatingOrigins.contains(origin);
+    }
+
+    /** {@code describe} gives a task's status with its stored state. */
+    void tick(Function<Reservation, PlacementStatus> describe) {
+        tickCount++;
+        rotatingOrigins.clear();
+        ReservationTable reservations = context.getLedger().getReservations();
+        for (String origin : reservations.listHostedOrigins()) {
+            if (context.isLocal(origin) || !context.getDirectory().containsSite(origin)) {
+                continue;
+            }
+            List<Reservation> hosted = reservations.listHosted(origin);
+            boolean rotating = hosted.size() > MAX_STATES_PER_RENEWAL;
+            boolean silent = isSilent(origin);
+            if (rotating) {
+                rotatingOrigins.add(origin);
+            } else if (!silent) {
+                continue;
+            }
+            int period = rotating ? TICKS_PER_ROTATION : TICKS_PER_RENEWAL;
+            for (Reservation reservation : hosted) {
+                if (Math.floorMod(reservation.getHoldId() - tickCount, period) != 0) {
+                    continue;
+                }
+                PlacementStatus status = describe.apply(reservation);
+                relayIfSilent(origin, status);
+                if (rotating && (!status.getCheckpoint().getState().isEmpty() || status.hasFailures())) {
+                    context.send(origin, SiteMessage.newBuilder().setStatus(status));
+                }
+            }
+        }
+    }
+
+    /** Also gives the status to the witnesses, if its origin does not reply. A blob goes to only one of them. */
+    void relayIfSilent(String origin, PlacementStatus status) {
+        Generation generation = context.getLedger().findHeldGeneration(origin);
+        if (generation == null || status.getEpoch() == 0 || !isSilent(origin)) {
+            return;
+        }
+        List<String> witnesses = generation.getWitnessesList().stream()
+                .filter(context.getDirectory()::containsSite)
+                .toList();
+        if (status.getCheckpoint().hasBlob() && !status.getCompleted()) {
+            witnesses = witnesses.stream()
+                    .filter(witness -> !isSilent(witness))
+                    .limit(1)
+                    .toList();
+        }
+        RelayedStatus relayed = RelayedStatus.newBuilder()
+                .setOrigin(origin)
+                .setHost(context.getSiteId())
+                .setStatus(status.toBuilder().clearFailures().clearNotReadyReason())
+                .build();
+        witnesses.forEach(
+                witness -> context.send(witness, SiteMessage.newBuilder().setRelayedStatus(relayed)));
+    }
+
+    private boolean isSilent(String site) {
+        return context.getDirectory().containsSite(site)
+                && peers.getPeer(site).getSilenceNanos(context.getNowNanos()) >= RELAY_SILENCE;
+    }
+}

@@ -1,0 +1,181 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.storage.ExecutionFile;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node stops or crashes while no leader can record the states of its tasks. */
+class SavedStateTest extends AbstractCheckpointTest {
+    /** A size of 0 is a task that reports its state only at its stop. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 100_000})
+    void siteThatStopsInTurnKeepsEveryFinalState(int size) {
+        stateSize = size;
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 3));
+        List<String> ids = createIds(TASK, 6);
+        ids.forEach(id -> assertPlaced(city.submitTask(ORIGIN, createTask(id)), ORIGIN));
+        city.advanceMillis(6000);
+
+        city.listNodes(ORIGIN).forEach(this::shutDown);
+        restartSite(ORIGIN);
+
+        ids.forEach(this::awaitReady);
+        ids.forEach(this::assertNoStateLost);
+        city.advanceMillis(1000);
+        city.listNodes(ORIGIN)
+                .forEach(node -> assertThat(node.getDisk().listFiles()).doesNotContain(ExecutionFile.FILE_NAME));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 100_000})
+    void slowStopOnAFallbackLeaseKeepsTheFinalState(int size) {
+        SimulatedNode worker = startTaskWithoutQuorum(size, /* stopMillis= */ 5000);
+
+        shutDown(worker);
+        awaitNextExecution(this::restartDeadNodes, 20_000);
+
+        assertThat(states.listExecutions(TASK).getFirst().wasStopped()).isTrue();
+        assertNoStateLost(TASK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 100_000})
+    void powerCutOnAFallbackLeaseLosesAtMostTenSeconds(int size) {
+        startTaskWithoutQuorum(size, /* stopMillis= */ 0).cutPower();
+
+        awaitNextExecution(this::restartDeadNodes, 20_000);
+
+        assertAtMostTenSecondsLost(TASK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 100_000})
+    void pendingTaskContinuesFromTheStateOfANodeThatReturnsLate(int size) {
+        stateSize = size;
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 0).addSite(createSiteWithOneWorker(HOST, 1)));
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), HOST);
+        city.advanceMillis(6000);
+        SimulatedNode worker = city.getNode(HOST, WORKER);
+        city.isolateNode(worker);
+        shutDown(worker);
+        city.healCuts();
+        city.advanceMillis(10_000);
+
+        awaitNextExecution(() -> worker.restart(DiskState.INTACT), 20_000);
+
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a site cannot tell a node that stopped while it was cut off from one that crashed",
+            withExceptions = AssertionError.class)
+    void stopOfAnIsolatedNodeLosesNoStateBesideAFreeMachine() {
+        stopIsolatedNodeBesideAFreeMachine();
+
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void finalStateThatArrivesAfterTheRestartIsShownAsAnError() {
+        SimulatedNode worker = stopIsolatedNodeBesideAFreeMachine();
+
+        worker.restart(DiskState.INTACT);
+        city.advanceMillis(3000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEqualTo(Checkpoints.LATE_STATE_ERROR);
+    }
+
+    @Test
+    void stopThatTheLeaseCutsShortIsShownAsAnError() {
+        stateSize = 100;
+        startCity(CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 1)));
+        SimulatedNode worker = city.getNode(ORIGIN, WORKER);
+        worker.getProcessModel().setStopNanos(Timing.fromMillis(8000));
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
+        city.advanceMillis(6000);
+        city.listNodes(ORIGIN).subList(0, WORKER).forEach(SimulatedNode::kill);
+        shutDown(worker);
+
+        awaitNextExecution(this::restartDeadNodes, 20_000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).contains("lease ended before it had stopped");
+    }
+
+    @Test
+    void plannedMoveWritesNoFile() {
+        stateSize = 100;
+        startTaskAtOrigin();
+        SimulatedNode worker = city.getNode(ORIGIN, WORKER);
+        city.offloadTask(ORIGIN, TASK);
+
+        for (int step = 0; step < 100; step++) {
+            city.advanceMillis(50);
+            assertThat(worker.getDisk().listFiles()).doesNotContain(ExecutionFile.FILE_NAME);
+        }
+    }
+
+    @Test
+    void siteThatStopsAtOnceStaysUntilOriginsHaveTheLargeStates() {
+        stateSize = Checkpoints.MAX_STATE_BYTES;
+        startCity(CityFixture.builder()
+                .addSite(ORIGIN, 3, 4)
+                .addSite(CitySite.of(HOST, null, 60, List.of(new MachineGroup(3, 2, 16_384)))));
+        List<String> ids = createIds(TASK, 6);
+        ids.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id), HOST), HOST));
+        city.advanceMillis(10_000);
+
+        city.listNodes(HOST).forEach(node -> node.shutDown(0));
+        city.runUntil(
+                () -> ids.stream().allMatch(id -> states.listExecutions(id).size() == 2), 30_000);
+
+        ids.forEach(this::assertNoStateLost);
+    }
+
+    private SimulatedNode stopIsolatedNodeBesideAFreeMachine() {
+        stateSize = 0;
+        startCity(CityFixture.builder().addSite(ORIGIN, 4, 1));
+        city.submitPinnedTask(ORIGIN, createTask(TASK), WORKER);
+        city.advanceMillis(6000);
+        SimulatedNode worker = city.getNode(ORIGIN, WORKER);
+        city.isolateNode(worker);
+        awaitNextExecution(() -> shutDown(worker), 20_000);
+        city.healCuts();
+        return worker;
+    }
+
+    private SimulatedNode startTaskWithoutQuorum(int size, double stopMillis) {
+        stateSize = size;
+        startCity(CityFixture.builder().addSite(ORIGIN, 5, 1));
+        SimulatedNode worker = city.getNode(ORIGIN, 4);
+        worker.getProcessModel().setStopNanos(Timing.fromMillis(stopMillis));
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 4);
+        city.advanceMillis(6000);
+        city.listNodes(ORIGIN).subList(0, 2).forEach(SimulatedNode::kill);
+        city.advanceMillis(30_000);
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        return worker;
+    }
+
+    private void shutDown(SimulatedNode node) {
+        node.shutDown();
+        city.runUntil(() -> !node.isAlive(), 60_000);
+    }
+
+    private void restartDeadNodes() {
+        city.listNodes(ORIGIN).stream().filter(node -> !node.isAlive()).forEach(node -> node.restart(DiskState.INTACT));
+    }
+}

@@ -1,0 +1,30 @@
+package io.edgebid.node.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.testing.Prerequisites;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class ProcessCompletionTest {
+    @Test
+    void completionIsReportedBeforeTheExit(@TempDir Path directory) throws Exception {
+        Prerequisites.requireUserNamespaces();
+        String script = "trap '' TERM; echo edgebid:ready; echo edgebid:completed; sleep 600";
+        Map<String, ?> model = Map.of("command", ProcessWorker.createShellCommand(script));
+
+        try (ProcessWorker worker =
+                new ProcessWorker(directory, Map.of("models", Map.of("slow", model), "stop_timeout_ms", 60_000))) {
+            ExecutionStatus status = worker.startTask("slow").waitForStatus(ExecutionStatus::getCompleted);
+
+            assertThat(status.getPhase()).isNotEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        }
+    }
+}
