@@ -94,8 +94,12 @@ public final class HtmlReport {
         List<PlacementRequest> requests = PlacementRequest.listRequests(index);
         long startUs = HistoryLine.findTimeOriginUs(record.history()).orElse(index.getEndUs());
         List<FaultMark> faults = listFaults(record, startUs);
+        long firstEventMs = (record.findStartUs().orElse(startUs) - startUs) / 1_000;
         Activity activity = summarizeRequests(
-                requests, startUs, faults.isEmpty() ? 0 : faults.getLast().timeMs());
+                requests,
+                startUs,
+                firstEventMs,
+                faults.isEmpty() ? 0 : faults.getLast().timeMs());
         List<PlacementRequest> unanswered = requests.stream()
                 .filter(request -> !request.getAnswer().isDefinite())
                 .toList();
@@ -158,7 +162,8 @@ public final class HtmlReport {
 
     private static List<Integer> countByBucket(List<PlacementRequest> requests, Activity activity, long startUs) {
         int[] counts = new int[activity.buckets().size()];
-        requests.forEach(request -> counts[(int) (getTimeMs(request, startUs) / activity.bucketMs())]++);
+        requests.forEach(
+                request -> counts[(int) ((getTimeMs(request, startUs) - activity.startMs()) / activity.bucketMs())]++);
         return Arrays.stream(counts).boxed().toList();
     }
 
@@ -166,14 +171,17 @@ public final class HtmlReport {
         return (request.line().scheduledUs() - startUs) / 1_000;
     }
 
-    private static Activity summarizeRequests(List<PlacementRequest> requests, long startUs, long lastFaultMs) {
-        long endMs = Math.max(lastFaultMs, requests.isEmpty() ? 0 : getTimeMs(requests.getLast(), startUs));
+    private static Activity summarizeRequests(
+            List<PlacementRequest> requests, long startUs, long firstEventMs, long lastFaultMs) {
+        long endMs = Math.max(lastFaultMs, requests.isEmpty() ? firstEventMs : getTimeMs(requests.getLast(), startUs));
         long bucketMs = LongStream.iterate(10, magnitude -> 10 * magnitude)
                 .flatMap(magnitude -> LongStream.of(magnitude, 2 * magnitude, 5 * magnitude))
-                .filter(candidate -> endMs / candidate < Math.clamp(requests.size() / 4, 10, MAX_BUCKET_COUNT))
+                .filter(candidate -> endMs / candidate - firstEventMs / candidate
+                        < Math.clamp(requests.size() / 4, 10, MAX_BUCKET_COUNT))
                 .findFirst()
                 .orElseThrow();
-        ActivityRecorder recorder = new ActivityRecorder(bucketMs, (int) (endMs / bucketMs) + 1);
+        ActivityRecorder recorder =
+                new ActivityRecorder(bucketMs, (int) (endMs / bucketMs - firstEventMs / bucketMs) + 1);
         for (PlacementRequest request : requests) {
             HistoryLine.Answer answer = request.getAnswer();
             if (answer.isPlaced() || answer.isRefused()) {

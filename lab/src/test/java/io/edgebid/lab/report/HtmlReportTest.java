@@ -31,6 +31,7 @@ class HtmlReportTest {
         assertThat(run.flows()).containsExactly(new HtmlReport.Flow(ORIGIN, HOST, 1));
         assertThat(run.sites()).extracting(HtmlReport.SiteLoad::peakLoad).containsExactly(0.4, 0.2, 0.0);
         assertThat(run.activity().bucketMs()).isEqualTo(200);
+        assertThat(run.activity().startMs()).isEqualTo(1000);
         assertThat(run.activity().buckets())
                 .hasSize(6)
                 .startsWith(new Statistics(1, 0, 35, 35, 35))
