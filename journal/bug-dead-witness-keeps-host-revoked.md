@@ -12,7 +12,7 @@ Only the witnesses could end a revocation, and they ignored one whose host was n
 
 ## Fix
 
-A revocation also ends once the host replies and no task is placed there. A witness revokes for any host, and `site remove` takes an id that the ledger names as an origin or host.
+A revocation also ends once the host replies and no task is placed there. A witness revokes for any host, and `site remove` takes an id that the ledger names as an origin, host or witness.
 
 ## Test
 

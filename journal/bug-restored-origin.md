@@ -21,13 +21,20 @@ For one silent site, all the others revoke instead. Two silent sites could be a 
 What failed: dropping a guest's reservation at once freed capacity under an execution that still had its lease (random seed 39). A running guest is now released as usual.
 My first version also let the waiting origin place tasks, and only withheld its own grant. A model that attacked the fix showed that the witnesses then granted the new lease, for 20 s of overlap.
 It now sends no confirm while it waits.
+It also ended each lease at once, which killed healthy tasks 3 s into their stop and lost their final states. A host that reports known tasks now keeps its witnesses' grants until it has handed them over.
+Delaying a revocation is always safe. Letting those tasks run on was not built: the lost entries may have revoked their lease, so the origin must not grant it again.
 Waiting for the hosts to report each stop was not built, since the end of a lease kills a process however slowly it stops.
+
+## What remains
+
+A rollback of whole disks without the mark looks like a restart. Treating every restart as a restore would stop the tasks that an origin's outage must not stop.
+A host and its witness that were both removed, and return while still cut off from the origin, have heard of neither the restore nor their removal.
 
 ## Test
 
-`ReconciliationTest`.
+`ReconciliationTest`. Its tests of those two cases are expected to fail.
 
 ## Cost
 
-After a restore or `site recover`, a site serves nothing for about 4.2 s (3.1 s in a city of one site), and without bound while two other sites are unreachable.
+After a restore or `site recover`, a site serves nothing for about 4.2 s (3.1 s in a city of one site), plus the stops of its tasks at other sites, and without bound while two other sites are unreachable.
 `site recover` now restarts the site's tasks at other sites and drops its guests.

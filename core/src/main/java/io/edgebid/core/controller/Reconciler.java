@@ -2,6 +2,7 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.ForgottenLeases;
+import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
@@ -20,7 +21,6 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Brings a site back whose ledger may lack committed entries, as after a restore or a forced recovery.
@@ -104,10 +104,9 @@ final class Reconciler {
                 };
     }
 
-    /** {@code isRemoved} matches the sites that an operator has declared stopped. */
-    void tick(Predicate<String> isRemoved) {
+    void tick(SiteLeaseGrantor grantor) {
         if (context.isReconciling()) {
-            leases.tick(isRemoved);
+            leases.tick(grantor);
             context.setReconciling(!areWorkersKnown() || !leases.areOver());
         }
         if (!context.isReconciling() && ledger.mayLackEntries() && ledger.hasFormat(Formats.RELEASE_0_5)) {
@@ -128,8 +127,8 @@ final class Reconciler {
                         .formatted(context.getSiteId());
         List<String> sites = leases.listAwaitedSites();
         if (!sites.isEmpty()) {
-            detail += ("; reconnect all but one of these sites, or stop each and run"
-                            + " 'edgebid site remove SITE --force --site %s': %s")
+            detail += ("; reconnect all but one of the sites below, or stop each, run 'edgebid site remove SITE --force"
+                            + " --site %1$s', and start it again only when it can reach %1$s: %2$s")
                     .formatted(context.getSiteId(), String.join(", ", sites));
         }
         return Replies.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, detail);

@@ -321,7 +321,7 @@ final class RequestHandler {
         // A site that was down during the removal still has the tasks of an origin that has since left the directory.
         boolean known = context.getDirectory().containsSite(siteId)
                 || context.getLedger().getReservations().isHosting(siteId)
-                || context.getLedger().findGrantedGeneration(siteId) != null;
+                || components.grantor.dependsOn(siteId);
         if (context.isLocal(siteId) || !known) {
             return createInvalidReply("the site to remove must be another site of this city, got " + siteId);
         }

@@ -264,7 +264,7 @@ public final class SiteController {
         context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
         raiseFormat();
         if (reconciler != null) {
-            reconciler.tick(components.grantor::isRemoved);
+            reconciler.tick(components.grantor);
         }
         components.supervisor.tick();
         endTransaction();

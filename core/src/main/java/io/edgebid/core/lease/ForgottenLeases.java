@@ -1,5 +1,7 @@
 package io.edgebid.core.lease;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -13,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Ends every site lease that an origin may have granted in entries that it has lost. Any other site may be a host, with any
@@ -33,6 +34,7 @@ public final class ForgottenLeases {
     /** When what a site had granted to a host, or accepted as that host, is over. */
     private final Map<Revocation, Long> expiryNanosByRevocation = new HashMap<>();
 
+    private Set<String> stoppingHosts = Set.of();
     private long requestNanos = Timing.NEVER;
 
     public ForgottenLeases(LeaderContext context) {
@@ -44,15 +46,17 @@ public final class ForgottenLeases {
         this.generationId = context.generateId();
     }
 
-    /** Repeats the requests that have had no reply. Nothing waits for the sites that {@code isRemoved} matches. */
-    public void tick(Predicate<String> isRemoved) {
+    /** Repeats the requests that have had no reply, except for hosts that are still handing over their tasks. */
+    public void tick(SiteLeaseGrantor grantor) {
         if (!Timing.isDueAtTick(context.getAge(requestNanos), Timing.REPLY_TIMEOUT)) {
             return;
         }
         requestNanos = context.getNowNanos();
-        sites.stream().filter(isRemoved).forEach(removedSites::add);
-        List<String> silentHosts =
-                sites.stream().filter(host -> !hasRevoked(host, host)).toList();
+        sites.stream().filter(grantor::isRemoved).forEach(removedSites::add);
+        stoppingHosts = sites.stream().filter(grantor::isHandingOver).collect(toSet());
+        List<String> silentHosts = sites.stream()
+                .filter(host -> !hasRevoked(host, host) && !stoppingHosts.contains(host))
+                .toList();
         silentHosts.forEach(this::replaceGeneration);
         if (silentHosts.stream().filter(host -> !removedSites.contains(host)).count() <= 1) {
             for (String host : silentHosts) {
@@ -82,14 +86,16 @@ public final class ForgottenLeases {
     /** Lists the sites that have neither replied nor been removed. */
     public List<String> listAwaitedSites() {
         List<String> awaited = sites.stream()
-                .filter(site -> !hasRevoked(site, site) && !removedSites.contains(site))
+                .filter(site ->
+                        !hasRevoked(site, site) && !removedSites.contains(site) && !stoppingHosts.contains(site))
                 .toList();
         if (awaited.size() != 1) {
             return awaited;
         }
         String host = awaited.getFirst();
         return sites.stream()
-                .filter(site -> !hasRevoked(site, host) && !removedSites.contains(site))
+                .filter(site ->
+                        !hasRevoked(site, host) && !removedSites.contains(site) && !stoppingHosts.contains(site))
                 .toList();
     }
 

@@ -214,6 +214,23 @@ public final class SiteLeaseGrantor {
         return witnessSelector.isExcluded(peers.getPeer(site));
     }
 
+    /**
+     * Returns whether this site reconciles, and the host is stopping tasks that the ledger knows. The witnesses renew its lease
+     * until then, since the end of that lease would kill those tasks before their final checkpoints.
+     */
+    public boolean isHandingOver(String host) {
+        return context.isReconciling()
+                && context.getLedger().getTasks().hasTasksAt(host)
+                && !getMonitor(host).isSuspected();
+    }
+
+    /** Returns whether a generation has the site as its host or as a witness. */
+    public boolean dependsOn(String site) {
+        return context.getLedger().listGrantedGenerations().stream()
+                .anyMatch(generation -> generation.getSite().equals(site)
+                        || listWitnesses(generation).contains(site));
+    }
+
     /** The directory alone does not show that a site is gone for good, since a newer one may have added it. */
     private boolean isDeleted(String site) {
         return !context.getDirectory().containsSite(site) && isRemoved(site);
@@ -240,6 +257,9 @@ public final class SiteLeaseGrantor {
 
     private void continueRevocation(Generation generation, Listener listener) {
         String host = generation.getSite();
+        if (isHandingOver(host)) {
+            return;
+        }
         HostMonitor monitor = getMonitor(host);
         if (monitor.areGrantsOver(generation, this::isDeleted) || monitor.hasHandedOver()) {
             listener.onLeaseOver(host);

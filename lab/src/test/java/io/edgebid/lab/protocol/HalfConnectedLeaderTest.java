@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that keeps its quorum but loses other links hands over before a lease ends, and only then. */
 class HalfConnectedLeaderTest extends AbstractProtocolTest {
@@ -55,6 +56,21 @@ class HalfConnectedLeaderTest extends AbstractProtocolTest {
 
         assertExecutionSites(TASK, HOST);
         assertRunningAt(TASK, HOST);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a leader that still hears other sites does not notice that they cannot hear it",
+            withExceptions = AssertionError.class)
+    void guestsSurviveAOneWayLossOfTheLeadersUplink() {
+        NodeId leader = startHost().getId();
+
+        CityFixture.FrameCapture cut =
+                city.interceptFrames(sent -> !sent.isLocal() && sent.sender().equals(leader));
+        city.advanceMillis(15_000);
+        cut.stopCapture();
+
+        assertExecutionSites(TASK, HOST);
     }
 
     @Test

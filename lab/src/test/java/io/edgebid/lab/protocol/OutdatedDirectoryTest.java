@@ -22,6 +22,22 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void votersThatMissedAnAddedMachineDoNotTakeItForStopped(boolean appended) {
+        splitOffOutdatedVoters(appended, /* committeeHeard= */ true);
+
+        assertExecutionsInTurn(ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: an outdated directory lists a reused index as absent, like a removed one",
+            withExceptions = AssertionError.class)
+    void votersThatAlsoMissedItsCommitteeDoNotTakeAReusedIndexForStopped() {
+        splitOffOutdatedVoters(/* appended= */ false, /* committeeHeard= */ false);
+
+        assertExecutionsInTurn(ORIGIN);
+    }
+
+    private void splitOffOutdatedVoters(boolean appended, boolean committeeHeard) {
         city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
         city.getNode(ORIGIN, 4).cutPower();
         city.advanceMillis(8000);
@@ -29,6 +45,9 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
                 .filter(node -> node.getStatus().voter() && !node.getStatus().leader())
                 .toList();
         followers.forEach(node -> node.replaceDirectory(omitLastMachine(appended)));
+        city.interceptFrames(sent -> !committeeHeard
+                && sent.frame().getCommittee().getCommittee().getMembersCount() == 5
+                && followers.contains(city.getNode(ORIGIN, sent.receiver().index())));
         city.getNode(ORIGIN, 4).restart(DiskState.INTACT);
         city.advanceMillis(8000);
         city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
@@ -36,8 +55,6 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
 
         splitSite(followers);
         city.advanceMillis(15_000);
-
-        assertExecutionsInTurn(ORIGIN);
     }
 
     @Test
@@ -79,6 +96,20 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
         city.advanceMillis(30_000);
 
         assertExecutionsInTurn(HOST);
+    }
+
+    @Test
+    void removingADeletedWitnessRestartsTheTasksOfADeadHost() {
+        startCity(WITNESS);
+        submitToHost();
+        List.of(WITNESS, HOST).forEach(site -> city.listNodes(site).forEach(SimulatedNode::cutPower));
+        deleteSite(WITNESS, ORIGIN);
+        city.advanceMillis(8000);
+
+        removeSite(WITNESS, ORIGIN);
+        city.advanceMillis(8000);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
     }
 
     private void failThreeMachines() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -14,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that has lost entries starts no task beside an execution that it has forgotten. */
 class ReconciliationTest extends AbstractRepairTest {
@@ -235,6 +237,75 @@ class ReconciliationTest extends AbstractRepairTest {
         city.advanceMillis(10_000);
 
         assertExecutionsInTurn(ORIGIN, ORIGIN, ORIGIN);
+    }
+
+    @Test
+    void forcedRecoveryLetsATaskAtAnotherSiteStopInOrder() {
+        startCity(WITNESS);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(8000)));
+        submitToHost();
+
+        recoverFromLastVoter(ORIGIN);
+        city.advanceMillis(5000);
+
+        assertThat(city.listExecutions(TASK).getFirst().stopReason()).hasToString("SUSPENDED");
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: no node recognizes a rollback of whole disks without the mark",
+            withExceptions = AssertionError.class)
+    void rollbackWithoutAMarkStartsNothingBesideATaskThatHasMoved() {
+        startCity(WITNESS);
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.advanceMillis(2000);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::backUpDisk);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        city.cutLink(ORIGIN, HOST);
+
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.STALE));
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a host cannot raise a guest's epoch without its origin",
+            withExceptions = AssertionError.class)
+    void guestTokensRiseThroughARollbackOfTheirHostWithoutAMark() {
+        startCity(WITNESS);
+        submitToHost();
+        stopSite(ORIGIN);
+        city.listNodes(HOST).forEach(SimulatedNode::backUpDisk);
+        restartSite(HOST);
+        city.advanceMillis(10_000);
+
+        city.listNodes(HOST).forEach(node -> node.restart(DiskState.STALE));
+        city.advanceMillis(10_000);
+
+        assertThat(city.listExecutions(TASK)).map(Execution::fencingToken).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a host and its witness that were both removed do not know that",
+            withExceptions = AssertionError.class)
+    void removedSitesThatReturnBehindACutRunNothing() throws IOException {
+        startCity(WITNESS);
+        moveTaskAfterBackup();
+        List.of(HOST, WITNESS).forEach(this::stopSite);
+        city.partitionSites(ORIGIN);
+        restoreSite(ORIGIN);
+        city.advanceMillis(10_000);
+        List.of(HOST, WITNESS).forEach(site -> removeSite(site, ORIGIN));
+
+        List.of(HOST, WITNESS).forEach(this::restartSite);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
     }
 
     private void recoverFromLastVoter(String site) {

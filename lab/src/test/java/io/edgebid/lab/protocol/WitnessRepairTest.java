@@ -3,12 +3,14 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease keeps a task at one site while its witnesses are removed, restored and lost. */
 class WitnessRepairTest extends AbstractRepairTest {
@@ -78,14 +80,27 @@ class WitnessRepairTest extends AbstractRepairTest {
         startCity(WITNESS);
         submitToHost();
         backUpSite(WITNESS);
-        city.cutLink(ORIGIN, HOST);
-        city.advanceMillis(20_000);
+        revokeLease();
 
-        stopSite(WITNESS);
         restoreSite(WITNESS);
         city.advanceMillis(20_000);
 
         assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a site with only empty disks cannot be told from a new one",
+            withExceptions = AssertionError.class)
+    void emptiedWitnessRenewsNoLeaseThatItHadRevoked() {
+        startCity(WITNESS);
+        submitToHost();
+        revokeLease();
+
+        city.listNodes(WITNESS).forEach(node -> node.restart(DiskState.EMPTY));
+        city.advanceMillis(20_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
     }
 
     @Test
@@ -136,5 +151,13 @@ class WitnessRepairTest extends AbstractRepairTest {
         assertThat(city.offloadTask(ORIGIN, TASK).getSite()).isEqualTo(HOST);
         city.advanceMillis(5000);
         assertExecutionsInTurn(HOST, ORIGIN, HOST);
+    }
+
+    /** Returns as the task restarts, while the host still has its reservation. */
+    private void revokeLease() {
+        city.cutLink(ORIGIN, HOST);
+        for (int count = 0; count < 100 && city.listExecutions(TASK).size() < 2; count++) {
+            city.advanceMillis(200);
+        }
     }
 }
