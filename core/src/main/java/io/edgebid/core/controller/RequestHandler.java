@@ -35,6 +35,9 @@ final class RequestHandler {
     /** A site that has been heard from within this time is not accepted as permanently stopped. */
     private static final long REMOVAL_SILENCE = Timing.fromMillis(7000);
 
+    /** Of the limit on stored control answers. Beyond it, a drain's answer omits its blocked tasks. */
+    private static final double BLOCKED_LIST_FRACTION = 0.5;
+
     private final LeaderContext context;
     private final Components components;
     private final SiteViews views;
@@ -301,7 +304,7 @@ final class RequestHandler {
         return reply.hasDrain()
                         && context.getLedger()
                                 .getOutcomes()
-                                .exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, 0.5)
+                                .exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, BLOCKED_LIST_FRACTION)
                 ? reply.toBuilder()
                         .setDrain(reply.getDrain().toBuilder().clearBlockedTasks())
                         .build()
