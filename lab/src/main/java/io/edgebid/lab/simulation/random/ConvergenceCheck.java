@@ -197,7 +197,9 @@ final class ConvergenceCheck {
         boolean cancelled = hasOutcome(task, RequestOutcome.CANCELLED) || hasOutcome(task, RequestOutcome.CANCELLING);
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
         return switch (view.getState()) {
-            case TASK_STATE_COMPLETED -> (!cancelled || mayHaveRerunWhenCancelled(task, run)) && task.hasCompleted();
+            case TASK_STATE_COMPLETED ->
+                (!cancelled || mayHaveRerunWhenCancelled(task, run) || wasExitingWhenCancelled(task))
+                        && task.hasCompleted();
             case TASK_STATE_CANCELLED ->
                 !completed
                         && task.requests().stream()
@@ -206,6 +208,16 @@ final class ConvergenceCheck {
             case TASK_STATE_CANCELLING -> false;
             case TASK_STATE_RUNNING, TASK_STATE_PENDING, UNRECOGNIZED -> !cancelled && !completed;
         };
+    }
+
+    /** A completed task whose node died during its exit shows as cancelling until that node's lease is over. */
+    private static boolean wasExitingWhenCancelled(TaskTimeline task) {
+        return !hasOutcome(task, RequestOutcome.CANCELLED)
+                && !task.executions().isEmpty()
+                && task.executions().getLast().stopReason() == null
+                && task.requests().stream()
+                        .filter(line -> line.event() instanceof Cancel)
+                        .allMatch(cancel -> task.executions().getLast().endUs() < cancel.scheduledUs());
     }
 
     /** A task that has completed shows as cancelling, also to a cancel, while a needless rerun of it is being released. */
