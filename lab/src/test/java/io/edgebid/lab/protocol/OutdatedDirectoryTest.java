@@ -112,6 +112,23 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
         assertExecutionsInTurn(HOST, ORIGIN);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a removal is not stored, so it must be repeated after the deletion",
+            withExceptions = AssertionError.class)
+    void deletingARemovedWitnessRestartsTheTasksOfADeadHost() {
+        startCity(WITNESS);
+        submitToHost();
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        stopSite(WITNESS);
+        removeSite(WITNESS, ORIGIN);
+
+        deleteSite(WITNESS, ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
     private void failThreeMachines() {
         city = CityFixture.builder().addSite(ORIGIN, 6, 4).startCity();
         city.getNode(ORIGIN, 5).cutPower();
