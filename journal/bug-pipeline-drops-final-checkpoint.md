@@ -8,4 +8,6 @@ the broken pipe, before the timeout that would have set the error. `GracefulStop
 
 `ProcessStopTest.pipelinePassesOnACheckpointFromTheSecondHalfOfTheTimeout` shows it.
 
-It costs time if a helper without a handler reads a pipe that its parent never closes: that stop now lasts until the timeout, and shows a `checkpoint_error`.
+The first fix spared every process that reads a pipe and has no handler. A model that tested it found that a task which reads its assignment from a pipe, and takes
+SIGTERM with `sigtimedwait`, then got none and lost its final state. A filter is now spared only while its input is another process's standard output or error, and
+for a twentieth of the timeout after that. `taskThatHasReadAPipeToItsEndGetsSigterm` shows it. Such a task gets its signal 0.5 s later than before.

@@ -8,17 +8,21 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends each process of a task one SIGTERM, and waits for them all. The command gets it first, and a descendant once its
  * parent has exited, because a parent may forward the signal or need a helper for its checkpoint. After half of the
- * timeout, all remaining processes but a pipeline's filters get it (journal/process-stop.md).
+ * timeout, all remaining processes get it, except a pipeline's filters while they have input (journal/process-stop.md).
  */
 final class GracefulStop {
     private static final MethodHandle KILL = KillTimer.linkFunction("kill", JAVA_INT, JAVA_INT);
@@ -27,6 +31,8 @@ final class GracefulStop {
     private static final int SIGSTOP = 19;
     private static final long MIN_POLL_INTERVAL = MILLISECONDS.toNanos(2);
     private static final long MAX_POLL_INTERVAL = MILLISECONDS.toNanos(50);
+    /** A filter has this fraction of the timeout to finish its input. */
+    private static final int FILTER_TIMEOUT_DIVISOR = 20;
     /** The last 16 bits of the mask of signals that have a handler. */
     private static final Pattern HANDLED_SIGNALS = Pattern.compile("\nSigCgt:\\s*\\w*(\\w{4})\n");
 
@@ -34,6 +40,8 @@ final class GracefulStop {
     private final CompletableFuture<?> end;
     private final ActiveClock clock;
     private final Set<ProcessHandle> signaled = new HashSet<>();
+    /** The filters that were spared at half of the timeout, each with the last time at which a process wrote to it. */
+    private final Map<ProcessHandle, Long> writerNanosByFilter = new HashMap<>();
 
     /**
      * @param init the first process of the task's PID namespace
@@ -74,11 +82,36 @@ final class GracefulStop {
                     .forEach(this::terminate);
             if (!signaledAll && elapsedNanos >= timeoutNanos / 2) {
                 signaledAll = true;
-                init.descendants().filter(process -> !isFilter(process)).forEach(this::terminate);
+                init.descendants().forEach(process -> {
+                    if (isFilter(process)) {
+                        writerNanosByFilter.put(process, elapsedNanos);
+                    } else {
+                        terminate(process);
+                    }
+                });
             }
+            terminateFiltersWithoutWriter(elapsedNanos, timeoutNanos / FILTER_TIMEOUT_DIVISOR);
             waitForEnd(Math.clamp(elapsedNanos / 10, MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
         }
         return true;
+    }
+
+    /** One that outlives its input is no filter, but a task that has read its assignment from a pipe. */
+    private void terminateFiltersWithoutWriter(long elapsedNanos, long filterTimeoutNanos) {
+        writerNanosByFilter.keySet().removeAll(signaled);
+        if (writerNanosByFilter.isEmpty()) {
+            return;
+        }
+        Set<String> outputs = init.descendants()
+                .flatMap(process -> Stream.of(readDescriptor(process, 1), readDescriptor(process, 2)))
+                .collect(Collectors.toSet());
+        for (Map.Entry<ProcessHandle, Long> filter : writerNanosByFilter.entrySet()) {
+            if (outputs.contains(readDescriptor(filter.getKey(), 0))) {
+                filter.setValue(elapsedNanos);
+            } else if (elapsedNanos - filter.getValue() >= filterTimeoutNanos) {
+                terminate(filter.getKey());
+            }
+        }
     }
 
     private void terminate(ProcessHandle process) {
@@ -91,15 +124,20 @@ final class GracefulStop {
 
     /** A later stage of a pipeline, such as tee, must still pass on the checkpoint. It ends with its input. */
     private boolean isFilter(ProcessHandle process) {
+        String input = readDescriptor(process, 0);
+        Matcher handled = HANDLED_SIGNALS.matcher(ChildProcesses.readFile(getPath(process, "status")));
+        return input.startsWith("pipe:")
+                && !input.equals(readDescriptor(init, 0))
+                && handled.find()
+                && (Integer.parseInt(handled.group(1), 16) & (1 << (SIGTERM - 1))) == 0;
+    }
+
+    /** Returns what the file descriptor refers to, or an empty text if it is closed. */
+    private static String readDescriptor(ProcessHandle process, int descriptor) {
         try {
-            Path input = Files.readSymbolicLink(getPath(process, "fd/0"));
-            Matcher handled = HANDLED_SIGNALS.matcher(ChildProcesses.readFile(getPath(process, "status")));
-            return input.toString().startsWith("pipe:")
-                    && !input.equals(Files.readSymbolicLink(getPath(init, "fd/0")))
-                    && handled.find()
-                    && (Integer.parseInt(handled.group(1), 16) & (1 << (SIGTERM - 1))) == 0;
+            return Files.readSymbolicLink(getPath(process, "fd/" + descriptor)).toString();
         } catch (IOException _) {
-            return false;
+            return "";
         }
     }
 

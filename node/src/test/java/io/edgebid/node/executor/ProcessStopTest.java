@@ -62,6 +62,18 @@ class ProcessStopTest {
         assertFinalCheckpoints(Map.of("stop_timeout_ms", 6000), Map.of("pipeline", "(" + task + ") | tee /dev/null"));
     }
 
+    /** Such a task has no handler, and so looks like a filter. */
+    @Test
+    void taskThatHasReadAPipeToItsEndGetsSigterm() throws Exception {
+        Prerequisites.requireProgram("python3");
+        String task = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]);"
+                + " print('edgebid:ready', flush=True); signal.sigwait([signal.SIGTERM]);"
+                + " print('edgebid:checkpoint final')";
+
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 4000), Map.of("piped", "echo input | python3 -c \"" + task + "\" | cat"));
+    }
+
     @Test
     void helperLivesWhileItsParentCheckpoints() throws Exception {
         String script =
