@@ -7,4 +7,5 @@ no free port stops an idle server, and starts once that has exited.
 
 `ModelServerTest.taskTakesThePortOfAnIdleServer` shows it. Such a start waits for the exit.
 
-As before, admission counts one port for a task that also needs a new server. If that is the node's last port, the start fails and the task moves.
+A model that tested this fix found that a task could now be admitted for the port of its own idle server, and then failed. The first task of a server needs two spare ports,
+whether that is loaded or not (`DeviceAdmissionTest.firstTaskOfAServerNeedsTwoPorts`).

@@ -9,4 +9,7 @@ A test in `Capacity.admit` would have been shorter, but would also have blocked 
 
 `ReconfigurationTest.siteAdmitsNothingBeyondItsTotalWhileALoweredMachineIsOverfull` shows it. `loweredCapacityTakesEffectAsTasksLeave` asserted the raised capacity, and now asserts the declared one.
 
+A model that tested this fix drained a lowered machine with a model server. Its moves committed a second copy of the weights, to 16,600 of 15,000 MiB. A move within the site now
+tests the weights that it adds against the total (`DeviceAdmissionTest.drainOfALoweredMachineCommitsNoWeightsBeyondTheSitesTotal`), so such tasks leave for another site or stay.
+
 Room on other machines stays unused for as long as the lowered one is overfull.

@@ -103,6 +103,16 @@ public final class DeviceSelector {
         return ids == null ? 0 : computeAddedWeightsMib(machine, spec, ids);
     }
 
+    /** Returns whether the task would be the first of its model's server on the devices that it would get. */
+    boolean startsServer(int machine, TaskSpec spec) {
+        if (workers.findModelServer(machine, spec) == null) {
+            return false;
+        }
+        Candidate candidate = createCandidate(machine, spec);
+        List<String> ids = candidate.findDevices(List.of());
+        return ids != null && candidate.countServerTasks(ids) == 0;
+    }
+
     /** Returns whether the model's server on these devices has {@code max_tasks}. */
     boolean isServerFull(int machine, TaskSpec spec, List<String> deviceIds) {
         return isConstrained(machine, spec) && createCandidate(machine, spec).isServerFull(deviceIds);

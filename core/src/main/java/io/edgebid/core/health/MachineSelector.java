@@ -50,7 +50,7 @@ public final class MachineSelector {
         Resources demand = Resources.of(spec);
         IntPredicate fits = machine ->
                 isEligible.test(machine) && workers.canStart(machine, spec) && devices.fitsMachine(machine, spec);
-        IntPredicate canStart = machine -> fits.test(machine) && !workers.isAtExecutionLimit(machine);
+        IntPredicate canStart = machine -> fits.test(machine) && hasPorts(machine, spec);
         Admission any = admitBest(origin, terms, canStart);
         if (any instanceof Admission.Declined(DeclineReason reason)) {
             return new Admission.Declined(
@@ -113,6 +113,12 @@ public final class MachineSelector {
             }
         }
         return report;
+    }
+
+    /** A server takes a port too, which its node counts only once it has a task. */
+    private boolean hasPorts(int machine, TaskSpec spec) {
+        int spareCount = workers.countSpareExecutions(machine);
+        return spareCount > 1 || (spareCount == 1 && !devices.startsServer(machine, spec));
     }
 
     private boolean canTakeTasks(int machine, TaskSpec spec) {

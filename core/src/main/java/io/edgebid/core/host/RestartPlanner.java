@@ -6,6 +6,8 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
@@ -113,7 +115,20 @@ final class RestartPlanner {
                         .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
-                isEligible.and(machine -> machine != reservation.getMachine()));
+                isEligible.and(machine -> machine != reservation.getMachine() && fitsSiteTotal(reservation, machine)));
+    }
+
+    /** A move may add a server's weights to the site, whose total is tighter than its machines' while one is overfull. */
+    private boolean fitsSiteTotal(ReservationOrBuilder reservation, int machine) {
+        int addedMib = selector.getDevices().computeAddedWeightsMib(machine, reservation.getSpec());
+        Reservation stored = context.getLedger().getReservations().findByHoldId(reservation.getHoldId());
+        if (addedMib == 0 || stored == null) {
+            return true;
+        }
+        Capacity capacity = context.getLedger().getCapacity();
+        FreedWeights freed = new FreedWeights(capacity);
+        freed.add(stored);
+        return addedMib - freed.getTotalMib() <= Math.max(0, capacity.getFree().memoryMib());
     }
 
     private boolean shouldLeave(ReservationOrBuilder reservation) {

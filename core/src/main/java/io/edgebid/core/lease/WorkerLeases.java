@@ -388,7 +388,7 @@ public final class WorkerLeases {
                 && context.getAge(session.reportReceiptNanos) < Timing.WORKER_HEARTBEAT_INTERVAL + FIRST_REPORT_TIMEOUT;
     }
 
-    private int countSpareExecutions(int machine) {
+    public int countSpareExecutions(int machine) {
         WorkerSession session = sessionsByMachine.get(machine);
         int spareCount = session.maxExecutionCount;
         for (int sibling : session.machines) {

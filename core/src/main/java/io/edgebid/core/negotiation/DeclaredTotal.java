@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Keeps admissions within the site's declared total. That is tighter than the machines' own room only while a lowered
- * machine has more than it declares. A move between machines adds nothing to the site, so it is not limited.
+ * machine has more than it declares. A move between machines adds only weights to the site, which {@code RestartPlanner} tests.
  */
 final class DeclaredTotal {
     private DeclaredTotal() {}

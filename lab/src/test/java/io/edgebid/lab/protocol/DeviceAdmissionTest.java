@@ -8,6 +8,7 @@ import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DeviceView;
@@ -338,6 +339,43 @@ class DeviceAdmissionTest {
 
         assertThat(city.getTask("a", "fitting").getLastFailure()).isEmpty();
         assertThat(city.getTask("a", "excess").getLastFailure()).contains("lacks the memory");
+    }
+
+    @Test
+    void firstTaskOfAServerNeedsTwoPorts() {
+        startCity(4);
+        setServer(0, 4);
+        city.getNode("a", MACHINE).getProcessModel().setLimits(1, 0);
+        city.advanceMillis(1000);
+
+        assertThat(submit("served", 1).getCandidatesList())
+                .map(CandidateView::getReason)
+                .containsExactly(DeclineReason.DECLINE_REASON_TASK_LIMIT);
+        assertThat(city.submitTask("a", createTask("other").setModel("other")).getOutcome())
+                .isEqualTo(Outcome.OUTCOME_PLACED);
+    }
+
+    @Test
+    void drainOfALoweredMachineCommitsNoWeightsBeyondTheSitesTotal() {
+        city = CityFixture.builder().addSite(createSite(2, null)).startCity();
+        city.listNodes("a")
+                .forEach(node -> node.getProcessModel()
+                        .setModelServers(List.of(ModelServerLimits.newBuilder()
+                                .setModel("detector")
+                                .setWeightsMib(12_000)
+                                .setMaxTasks(4)
+                                .build())));
+        city.advanceMillis(1000);
+        List.of("one", "two", "three").forEach(id -> city.submitPinnedTask("a", createTask(id), MACHINE));
+        List<MachineGroup> lowered = List.of(
+                new MachineGroup(MACHINE, 0, 0), new MachineGroup(1, 4, 4000), new MachineGroup(1, 2, MEMORY_MIB));
+        city.getSimulation().redeclareSite(CitySite.of("a", null, 1000, lowered), () -> 0);
+        city.advanceMillis(1000);
+
+        city.sendDrainRequest("a", DrainRequest.newBuilder().setMachine(MACHINE).setDraining(true));
+        city.advanceMillis(30_000);
+
+        assertThat(getCommittedMemoryMib()).isBetween(12_000L + 3 * 1024, 4000L + MEMORY_MIB);
     }
 
     @Test
