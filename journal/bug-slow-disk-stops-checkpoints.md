@@ -23,8 +23,9 @@ voters have it, so the worker's disk never added anything.
 - Hashing, reads and writes have separate queues, and background work no longer waits for a thread. A node whose reads are overdue does not answer, so the receiver asks the next source.
 - A node reports when its oldest write is 500 ms old. The leader then neither waits for it nor sends it copies while the other voters suffice, and lets another voter fetch from other sites.
 - A durable copy frees its slot, and a copy fails only once too few voters are left for it.
+- If the voters still store none of a task's states for 6 s, as with two slow disks, it shows a `checkpoint_error` until they do (`StoreDelays`).
 
-`SlowDiskCheckpointTest` has a case for each row and for the two others. `FrozenDiskTest` stalls reads, which the simulator does not.
+`SlowDiskCheckpointTest` has a case for each row, for the two others and for that error. `FrozenDiskTest` stalls reads, which the simulator does not.
 
 ## Cost
 

@@ -3,9 +3,12 @@ package io.edgebid.core.checkpoint;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.model.BlobBuffers;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.BlobCommand;
 import io.edgebid.core.proto.BlobDeletion;
 import io.edgebid.core.proto.BlobReference;
@@ -13,7 +16,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlob;
 import io.edgebid.core.proto.StoreBlobResult;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -21,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,10 +31,11 @@ import java.util.stream.Stream;
  * here is durable: whoever names a blob repeats its message until it has taken effect.
  */
 public final class BlobReplicator {
-    /** Bounds the buffers of the blobs in transfer. A copy that only waits for its last voter does not count. */
-    private static final int MAX_COPY_COUNT = 16;
     /** Leaves room for the others while one source is unreachable. */
-    private static final int MAX_COPY_COUNT_PER_SOURCE = 8;
+    private static final int MAX_BYTES_PER_SOURCE = BlobBuffers.MAX_TOTAL_BYTES / 2;
+
+    /** Each time that a source is this much further away, as many more of its small blobs may be in transfer as of a local one. */
+    private static final long ROUND_TRIP_STEP = Timing.fromMillis(10);
 
     /** A backup of a voter is whole only if the voter has each blob before its record, so the last one gets this long. */
     private static final long LAST_VOTER_TIMEOUT = Timing.fromMillis(1000);
@@ -53,6 +56,7 @@ public final class BlobReplicator {
 
     private static final class Copy {
         final long id;
+        final int costBytes;
         final Set<Integer> holders = new TreeSet<>();
         /** The voters whose last attempt has failed. */
         final Set<Integer> failedNodes = new HashSet<>();
@@ -61,7 +65,8 @@ public final class BlobReplicator {
         long sentNanos;
         long durableNanos = Timing.NEVER;
 
-        Copy(long id, Request request) {
+        Copy(long id, int costBytes, Request request) {
+            this.costBytes = costBytes;
             this.id = id;
             this.request = request;
         }
@@ -70,6 +75,7 @@ public final class BlobReplicator {
     private final LeaderContext context;
     private final Quorum quorum;
     private final WorkerLeases workers;
+    private final PeerTable peers;
     private final Map<RequestKey, Request> urgentRequests = new LinkedHashMap<>();
     private final Map<RequestKey, Request> periodicRequests = new LinkedHashMap<>();
     private final Map<RequestKey, Copy> copies = new LinkedHashMap<>();
@@ -77,7 +83,8 @@ public final class BlobReplicator {
     private final Set<Integer> slowDiskNodes = new HashSet<>();
     private boolean startDue;
 
-    public BlobReplicator(LeaderContext context, Quorum quorum, WorkerLeases workers) {
+    public BlobReplicator(LeaderContext context, Quorum quorum, WorkerLeases workers, PeerTable peers) {
+        this.peers = peers;
         this.context = context;
         this.quorum = quorum;
         this.workers = workers;
@@ -164,24 +171,46 @@ public final class BlobReplicator {
 
     private void startCopies(Map<RequestKey, Request> requests) {
         Iterator<Map.Entry<RequestKey, Request>> iterator = requests.entrySet().iterator();
-        List<Source> busySources = copies.values().stream()
-                .filter(copy -> copy.durableNanos == Timing.NEVER)
-                .map(copy -> copy.request.source())
-                .collect(Collectors.toCollection(ArrayList::new));
-        while (busySources.size() < MAX_COPY_COUNT && iterator.hasNext()) {
+        Map<Source, Integer> bytesBySource = new HashMap<>();
+        int totalBytes = 0;
+        for (Copy copy : copies.values()) {
+            // One that only waits for its last voter does not count.
+            if (copy.durableNanos == Timing.NEVER) {
+                bytesBySource.merge(copy.request.source(), copy.costBytes, Integer::sum);
+                totalBytes += copy.costBytes;
+            }
+        }
+        while (totalBytes < BlobBuffers.MAX_TOTAL_BYTES && iterator.hasNext()) {
             Map.Entry<RequestKey, Request> entry = iterator.next();
             Request request = entry.getValue();
             if (context.getAge(request.nanos()) > Timing.OUTAGE_TIMEOUT) {
                 iterator.remove();
             } else if (!copies.containsKey(entry.getKey())
-                    && Collections.frequency(busySources, request.source()) < MAX_COPY_COUNT_PER_SOURCE) {
-                busySources.add(request.source());
-                Copy copy = new Copy(context.generateId(), request);
+                    && bytesBySource.getOrDefault(request.source(), 0) < MAX_BYTES_PER_SOURCE) {
+                Copy copy = new Copy(context.generateId(), computeCostBytes(request), request);
+                bytesBySource.merge(request.source(), copy.costBytes, Integer::sum);
+                totalBytes += copy.costBytes;
                 copies.put(entry.getKey(), copy);
                 iterator.remove();
                 instructVoters(copy);
             }
         }
+    }
+
+    /**
+     * A small blob counts as less than the largest only as far as that fills a long link. Any more would wait in the disks'
+     * queues, where an urgent copy cannot pass them.
+     */
+    private int computeCostBytes(Request request) {
+        String site = request.source().site();
+        long stepCount = context.isLocal(site)
+                        || !peers.getPeer(site).getRtt().isMeasured()
+                        || quorum.getVoters().stream().filter(this::isHealthy).count() < getRequiredCount()
+                ? 0
+                : peers.getPeer(site).getRtt().getMedianNanos() / ROUND_TRIP_STEP;
+        return (int) Math.max(
+                BlobBuffers.computeBufferBytes(request.blob().getSize()),
+                Checkpoints.MAX_STATE_BYTES / (1 + stepCount));
     }
 
     private void recordResult(RequestKey key, Copy copy, int node, boolean stored) {

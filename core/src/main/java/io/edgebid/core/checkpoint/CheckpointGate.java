@@ -34,6 +34,7 @@ public final class CheckpointGate {
     private final LeaderContext context;
     private final PeerTable peers;
     private final BlobReplicator replicator;
+    private final StoreDelays storeDelays = new StoreDelays();
     private final ExecutionSupervisor supervisor;
     private final Host host;
     private final Origin origin;
@@ -168,24 +169,31 @@ public final class CheckpointGate {
             report.addExecutions(status);
             return;
         }
+        String error = status.getCheckpointError();
         Reservation reservation = context.getLedger().getReservations().findByExecutionId(status.getExecutionId());
         if (reservation != null
                 && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                 && context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
+            long reportNanos = context.getNowNanos();
             boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
             replicator.storeBlob(
                     new RequestKey(context.getSiteId(), "execution " + status.getExecutionId(), !running),
                     checkpoint.getBlob(),
                     new Source(context.getSiteId(), List.of(node)),
-                    () -> supervisor.handleStoredStatus(status, running));
+                    () -> {
+                        storeDelays.recordStored(status.getExecutionId(), reportNanos);
+                        supervisor.handleStoredStatus(status, running);
+                    });
             if (!running) {
                 // The worker must stay until its blob is stored, and then says so again.
                 report.clearLeaseReleased();
                 return;
             }
+            error = storeDelays.recordWait(status, reportNanos);
         }
         report.addExecutions(status.toBuilder()
+                .setCheckpointError(error)
                 .clearCheckpointRequestId()
                 .setCheckpoint(checkpoint.toBuilder().clearBlob()));
     }

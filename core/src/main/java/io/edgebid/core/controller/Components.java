@@ -119,7 +119,7 @@ final class Components {
         origin = new Origin(context, peers, grantor, requests, events);
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
         requestTimer = new RequestTimer(context, requests, moves, origin);
-        blobs = new BlobReplicator(context, quorum, workers);
+        blobs = new BlobReplicator(context, quorum, workers, peers);
         checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, origin, moves);
         statusRelay = new StatusRelay(context, peers, blobs, origin);
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);

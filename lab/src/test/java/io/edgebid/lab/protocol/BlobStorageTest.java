@@ -6,7 +6,9 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
@@ -169,6 +171,35 @@ class BlobStorageTest extends AbstractCheckpointTest {
         assertThat(city.getSimulation().listNodes())
                 .flatMap(AbstractCheckpointTest::listBlobFiles)
                 .isEmpty();
+    }
+
+    @Test
+    void lossOfAFarHostWithManySmallBlobsLosesAtMostTenSeconds() {
+        stateSize = 5000;
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 300).addSite(HOST, 3, 300));
+        city.setRoundTrip(ORIGIN, HOST, 200);
+        city.advanceMillis(10_000);
+        List<String> taskIds = createIds("camera", 600);
+        for (int index = 0; index < taskIds.size(); index += 20) {
+            awaitAnswers(taskIds.subList(index, index + 20).stream()
+                    .map(id -> city.startRequest(
+                            ORIGIN,
+                            ClientRequest.newBuilder()
+                                    .setSubmit(SubmitTask.newBuilder()
+                                            .setHost(HOST)
+                                            .setSpec(createTask(id)
+                                                    .setMemoryMib(1)
+                                                    .setUplinkMbps(0)
+                                                    .setLatencyLimitMs(1000)))))
+                    .toList());
+        }
+        city.advanceMillis(30_000);
+
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        city.runUntil(
+                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() == 2), 30_000);
+
+        taskIds.forEach(this::assertAtMostTenSecondsLost);
     }
 
     /** The backup is taken as the voter's log gets a record that names a blob whose chunks reached it late. */

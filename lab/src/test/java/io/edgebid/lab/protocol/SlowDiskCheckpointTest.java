@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlobResult;
 import io.edgebid.lab.disk.MemoryDisk;
@@ -62,7 +63,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         frozenTaskIds = taskIds.subList(0, 12);
         city.advanceMillis(12_000);
         stallBlobWrites(stalled);
-        city.advanceMillis(8000);
+        city.advanceMillis(20_000);
 
         for (String taskId : frozenTaskIds) {
             city.offloadTask(ORIGIN, taskId);
@@ -138,6 +139,23 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         awaitNextExecution(city.getNode(ORIGIN, WORKER)::cutPower, 4000);
 
         assertAtMostTenSecondsLost(TASK);
+    }
+
+    @Test
+    void statesThatNoVoterCanFetchShowACheckpointErrorUntilOneIsStored() {
+        startTaskAtOrigin();
+        city.getNode(ORIGIN, WORKER).stallDisk(STALL_NANOS);
+        city.advanceMillis(30_000);
+        assertThat(listEventKinds(TASK)).doesNotContain(EventKind.EVENT_KIND_CHECKPOINT_DROPPED);
+
+        CityFixture.FrameCapture chunks = city.interceptFrames(AbstractCheckpointTest::isChunk);
+        chunks.awaitFrame();
+        city.advanceMillis(7500);
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).contains("has not stored");
+
+        chunks.stopCapture();
+        city.advanceMillis(6000);
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
     }
 
     /** Spreads the tasks over the origin's other machines. */

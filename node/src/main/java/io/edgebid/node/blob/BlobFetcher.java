@@ -2,6 +2,7 @@ package io.edgebid.node.blob;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.edgebid.core.model.BlobBuffers;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
@@ -24,8 +25,6 @@ import java.util.function.Consumer;
 
 /** Copies blobs from other nodes, or from this node's worker, to a destination: a few at a time, from whichever source answers. */
 final class BlobFetcher {
-    /** Each needs a buffer of up to 1 MiB. */
-    private static final int MAX_ACTIVE_COUNT = 16;
     /** A further fetch fails at once. */
     private static final int MAX_WAITING_COUNT = 4096;
 
@@ -84,6 +83,7 @@ final class BlobFetcher {
     private final Queue<Fetch> waitingFetches = new ArrayDeque<>();
     private final Map<NodeId, Long> timeoutNanosBySource = new HashMap<>();
     private long requestCount;
+    private int activeBufferBytes;
 
     BlobFetcher(
             NodeId self,
@@ -201,9 +201,10 @@ final class BlobFetcher {
     }
 
     private void startFetches() {
-        while (activeFetches.size() < MAX_ACTIVE_COUNT && !waitingFetches.isEmpty()) {
+        while (activeBufferBytes < BlobBuffers.MAX_TOTAL_BYTES && !waitingFetches.isEmpty()) {
             Fetch fetch = waitingFetches.remove();
             activeFetches.add(fetch);
+            activeBufferBytes += BlobBuffers.computeBufferBytes(fetch.blob.getSize());
             ByteString workerState = blobs.findWorkerState(fetch.blob);
             if (workerState != null) {
                 destination.storeBlob(
@@ -234,6 +235,7 @@ final class BlobFetcher {
         fetch.missingChunks = 0;
         fetches.remove(fetch.blob);
         activeFetches.remove(fetch);
+        activeBufferBytes -= BlobBuffers.computeBufferBytes(fetch.blob.getSize());
         buffers.releaseBuffer(fetch.data);
         // Sources that were added after the last one answered have not been asked.
         Result finalResult = result == Result.ABSENT && !fetch.sources.isEmpty() ? Result.UNREACHABLE : result;

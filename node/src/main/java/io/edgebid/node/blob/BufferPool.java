@@ -1,15 +1,17 @@
 package io.edgebid.node.blob;
 
-import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.BlobBuffers;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Reuses the buffers of transfers. One lives long enough to be promoted, so a new one for each blob made collections long
  * and frequent (journal/large-checkpoints.md).
  */
 final class BufferPool {
-    private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
+    private final Map<Integer, Deque<byte[]>> freeBuffersBySize = new HashMap<>();
     private boolean used;
 
     /** Returns a buffer of at least {@code size} bytes. Its users limit how many they hold. */
@@ -18,20 +20,26 @@ final class BufferPool {
             return new byte[size];
         }
         used = true;
-        return freeBuffers.isEmpty() ? new byte[Checkpoints.MAX_STATE_BYTES] : freeBuffers.pop();
+        int bufferBytes = BlobBuffers.computeBufferBytes(size);
+        Deque<byte[]> freeBuffers = getFreeBuffers(bufferBytes);
+        return freeBuffers.isEmpty() ? new byte[bufferBytes] : freeBuffers.pop();
     }
 
     void releaseBuffer(byte[] buffer) {
-        if (buffer.length == Checkpoints.MAX_STATE_BYTES) {
-            freeBuffers.push(buffer);
+        if (buffer.length > Chunks.CHUNK_BYTES) {
+            getFreeBuffers(buffer.length).push(buffer);
         }
     }
 
-    /** Drops one free buffer if none was taken since the previous call. */
+    /** Drops one free buffer of each size if none was taken since the previous call. */
     void trimPool() {
         if (!used) {
-            freeBuffers.poll();
+            freeBuffersBySize.values().forEach(Deque::poll);
         }
         used = false;
+    }
+
+    private Deque<byte[]> getFreeBuffers(int bufferBytes) {
+        return freeBuffersBySize.computeIfAbsent(bufferBytes, _ -> new ArrayDeque<>());
     }
 }
