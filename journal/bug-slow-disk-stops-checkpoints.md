@@ -25,7 +25,7 @@ voters have it, so the worker's disk never added anything.
 - A durable copy frees its slot, and a copy fails only once too few voters are left for it.
 - If the voters still store none of a task's states for 6 s, as with two slow disks, it shows a `checkpoint_error` until they do (`StoreDelays`).
 
-`SlowDiskCheckpointTest` has a case for each row, for the two others and for that error. `FrozenDiskTest` stalls reads, which the simulator does not.
+`SlowDiskCheckpointTest` shows these, except the voter that blocks fetches: a simulated case of that passed without the fix, and was dropped. `FrozenDiskTest` shows it, by stalling reads.
 
 ## Cost
 

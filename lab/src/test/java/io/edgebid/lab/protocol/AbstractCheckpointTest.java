@@ -18,13 +18,10 @@ import java.util.List;
 abstract class AbstractCheckpointTest extends AbstractLongStopTest {
     StateRecorder states;
     int stateSize = Checkpoints.MAX_STATE_BYTES;
-    /** These tasks keep their current state. */
-    List<String> frozenTaskIds = List.of();
 
     void startCity(CityFixture.Builder builder) {
         city = builder.startCity();
-        states = new StateRecorder(
-                city.getSimulation(), (spec, _) -> frozenTaskIds.contains(spec.getId()) ? 0 : stateSize);
+        states = new StateRecorder(city.getSimulation(), (_, _) -> stateSize);
     }
 
     /** Starts an origin and a host that run their tasks on machine {@link #WORKER}, and runs a task at the origin. */

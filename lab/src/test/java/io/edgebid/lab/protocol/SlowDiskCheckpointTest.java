@@ -55,23 +55,6 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         assertNoStateLost(TASK);
     }
 
-    @Test
-    void voterWithAStalledDiskBlocksNoFetch() {
-        startCity(CityFixture.builder().addSite(ORIGIN, 3, 16).addSite(HOST, 3, 16));
-        SimulatedNode stalled = city.getLeader(ORIGIN);
-        List<String> taskIds = submitTasks(16, stalled);
-        frozenTaskIds = taskIds.subList(0, 12);
-        city.advanceMillis(12_000);
-        stallBlobWrites(stalled);
-        city.advanceMillis(20_000);
-
-        for (String taskId : frozenTaskIds) {
-            city.offloadTask(ORIGIN, taskId);
-            city.runUntil(() -> states.listExecutions(taskId).size() == 2, 2000);
-            assertNoStateLost(taskId);
-        }
-    }
-
     /** An origin without requests writes nothing to its log, so its leader does not hand over. */
     @Test
     void idleOriginWhoseLeaderHasAStalledDiskKeepsCopyingCheckpoints() {
