@@ -1,0 +1,190 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.recorder.LedgerLine;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues that no other test class shows. Only {@link #requirePromise} may fail in each. */
+class KnownIssuesTest {
+    private static final String ORIGIN = "origin";
+    private static final String HOST = "host";
+    private static final String SPARE = "spare";
+    private static final String TASK = "camera";
+
+    private static final class BrokenPromiseException extends RuntimeException {}
+
+    private CityFixture city;
+
+    @AfterEach
+    void checkSafety() {
+        city.assertSafety();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only its origin can finish a handover", withExceptions = BrokenPromiseException.class)
+    void taskRunsWhileItsOriginIsDownInAHandover() {
+        startRemoteTask();
+        CityFixture.FrameCapture suspensions = city.interceptFrames(hasMessage(SiteMessage::hasSuspend));
+        var _ = city.startRequest(ORIGIN, ClientRequest.newBuilder().setRecallTaskId(TASK));
+        suspensions.awaitFrame();
+
+        stopSite(ORIGIN);
+        suspensions.deliverFrames();
+        city.advanceMillis(30_000);
+
+        requirePromise(city.listRunningSites(TASK).size() == 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The two may be only cut off, and renewing the lease",
+            withExceptions = BrokenPromiseException.class)
+    void taskRestartsWhileItsHostAndWitnessAreDown() {
+        startRemoteTask();
+
+        stopSite(HOST);
+        stopSite(SPARE);
+        city.advanceMillis(30_000);
+
+        requirePromise(city.listRunningSites(TASK).equals(List.of(ORIGIN)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "No message reaches the host", withExceptions = BrokenPromiseException.class)
+    void cancelStopsATaskWhileItsOriginIsCutOff() {
+        startRemoteTask();
+
+        city.partitionSites(ORIGIN);
+        city.cancelTask(ORIGIN, TASK);
+        city.advanceMillis(30_000);
+
+        requirePromise(city.listRunningSites(TASK).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(value = "An answer needs a commit", withExceptions = BrokenPromiseException.class)
+    void siteWithoutAQuorumPlacesOrRefuses() {
+        city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
+        listFollowers(ORIGIN).forEach(SimulatedNode::kill);
+
+        ClientReply reply = city.awaitReply(city.startSubmit(ORIGIN, createTask(TASK)));
+
+        requirePromise(List.of(Outcome.OUTCOME_PLACED, Outcome.OUTCOME_REFUSED)
+                .contains(reply.getAnswer().getOutcome()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A release needs a commit", withExceptions = BrokenPromiseException.class)
+    void holdEndsWithinThreeSecondsWithoutAQuorum() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 0).addSites(HOST).startCity();
+        CityFixture.FrameCapture bids = city.interceptFrames(hasMessage(SiteMessage::hasBid));
+        var _ = city.startSubmit(ORIGIN, createTask(TASK));
+        bids.awaitFrame();
+        assertThat(city.listLedgerLines(HOST)).extracting(LedgerLine::event).containsExactly(CapacityChange.Kind.HOLD);
+
+        listFollowers(HOST).forEach(SimulatedNode::kill);
+        city.advanceMillis(3100);
+
+        requirePromise(city.listLedgerLines(HOST).getLast().event() == CapacityChange.Kind.RELEASE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A silent winner is replaced", withExceptions = BrokenPromiseException.class)
+    void moveEndsAtTheAnsweredSiteAfterAShortCut() {
+        SitePolicy noCache = SitePolicy.NONE.withCacheFraction(0);
+        CityFixture.Builder builder = CityFixture.builder();
+        List.of(ORIGIN, HOST, SPARE)
+                .forEach(site -> builder.addSite(AbstractProtocolTest.createSiteWithPolicy(site, 1, noCache)));
+        city = builder.startCity();
+        city.submitTask(ORIGIN, createTask(TASK).setMemoryMib(12_288));
+        city.advanceMillis(5000);
+        Answer answer = city.offloadTask(ORIGIN, TASK);
+        assertThat(answer.getPreparing()).isTrue();
+
+        city.partitionSites(answer.getSite());
+        city.advanceMillis(3000);
+        city.healCuts();
+        city.advanceMillis(15_000);
+
+        requirePromise(city.listRunningSites(TASK).equals(List.of(answer.getSite())));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A plan counts the waiting task's own weights as freed",
+            withExceptions = BrokenPromiseException.class)
+    void makingRoomKeepsTheOnlyTaskOfTheNeededServer() {
+        city = CityFixture.builder()
+                .addSite(AbstractProtocolTest.createSiteWithOneWorker(ORIGIN, 4))
+                .addSites(HOST)
+                .startCity();
+        city.getNode(ORIGIN, 3)
+                .getProcessModel()
+                .setModelServers(List.of(ModelServerLimits.newBuilder()
+                        .setModel("llm")
+                        .setWeightsMib(6000)
+                        .setMaxTasks(8)
+                        .build()));
+        city.advanceMillis(1000);
+        city.submitTask(
+                ORIGIN, createTask("chat").setModel("llm").setMemoryMib(100).setPriority(0));
+        city.submitTask(ORIGIN, createTask(TASK).setMemoryMib(9000).setPriority(1));
+        city.advanceMillis(5000);
+
+        city.submitTask(
+                ORIGIN,
+                createTask("urgent")
+                        .setModel("llm")
+                        .setMemoryMib(4000)
+                        .setLatencyLimitMs(5)
+                        .setPriority(9));
+        city.advanceMillis(3000);
+
+        requirePromise(city.listExecutions("chat").size() == 1);
+    }
+
+    private static void requirePromise(boolean kept) {
+        if (!kept) {
+            throw new BrokenPromiseException();
+        }
+    }
+
+    /** Runs the task at the host, with the spare site as the only witness of its lease. */
+    private void startRemoteTask() {
+        city = CityFixture.builder()
+                .addSites(ORIGIN, HOST, SPARE)
+                .addLink(ORIGIN, SPARE, 200)
+                .startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(5000);
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+    }
+
+    private List<SimulatedNode> listFollowers(String site) {
+        SimulatedNode leader = city.getLeader(site);
+        return city.listNodes(site).stream()
+                .filter(node -> !node.equals(leader))
+                .toList();
+    }
+
+    private void stopSite(String site) {
+        city.listNodes(site).forEach(SimulatedNode::cutPower);
+    }
+}
