@@ -22,3 +22,5 @@ Secrets and parameters are matched in one pass, since replacing one first could 
 ## Cost
 
 None. A process that prints a short part of its parameters, or another encoding, still discloses it.
+
+A model that tested the fix still read a secret from the `\xNN` escapes of its bytes. Such escapes can be of any encoding, so each run of characters beyond ASCII now matches any other (`redactsASecretWhoseBytesAreEscaped`).

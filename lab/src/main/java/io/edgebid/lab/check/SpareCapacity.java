@@ -96,7 +96,9 @@ public final class SpareCapacity {
     private boolean canAdmit(String site, Submit task, @Nullable Cause cause, Interval interval) {
         SiteCursor cursor = getCursor(site, interval);
         IntPredicate isUsable = machine -> !drains.mayBeDraining(site, machine, interval);
-        return cursor.hasRoom(task.getResources(), interval, isUsable)
+        // A site whose capacity was lowered below its use admits nothing, even on a machine with room.
+        return task.getResources().fitsIn(cursor.load.capacity().minus(cursor.load.used()))
+                && cursor.hasRoom(task.getResources(), interval, isUsable)
                 && cursor.allowsTask(task, cause, interval.endUs(), isUsable);
     }
 

@@ -12,7 +12,11 @@ import java.util.regex.Pattern;
 /** Replaces texts in one line of output, also where a program has escaped them as in JSON or a string literal. */
 final class Redaction {
     /** A text that was escaped again has several backslashes. */
-    private static final Pattern ESCAPE = Pattern.compile("\\\\++(?:u(\\p{XDigit}{4})|([bfnrt]))?");
+    private static final Pattern ESCAPE = Pattern.compile(
+            "\\\\++(?:u(?<hex4>\\p{XDigit}{4})|x(?<hex2>\\p{XDigit}{2})|U000(?<hex5>\\p{XDigit}{5})|(?<simple>[bfnrt]|[0-3][0-7]{2}))?");
+
+    /** Stands for each run of characters beyond ASCII, since their escapes may be of bytes in any encoding. */
+    private static final char NON_ASCII = '\uFFFD';
 
     private static final int MIN_PREFIX_LENGTH = 64;
 
@@ -69,19 +73,41 @@ final class Redaction {
         Arrays.fill(offsets, text.length());
         StringBuilder result = new StringBuilder();
         Matcher escape = ESCAPE.matcher(text);
+        boolean afterBackslash = false;
         for (int index = 0; index < text.length(); ) {
-            offsets[result.length()] = Math.min(offsets[result.length()], index);
+            // A backslash belongs to the character after it, and the rest of a run to the character before.
+            if (!afterBackslash) {
+                offsets[result.length()] = index;
+            }
+            afterBackslash = false;
             if (text.charAt(index) != '\\' || !escape.find(index)) {
-                result.append(text.charAt(index++));
+                appendCodePoint(result, text.charAt(index++));
                 continue;
             }
             index = escape.end();
-            if (escape.group(1) != null) {
-                result.append((char) HexFormat.fromHexDigits(escape.group(1)));
-            } else if (escape.group(2) != null) {
-                result.append(("\\" + escape.group(2)).translateEscapes());
+            afterBackslash = text.charAt(index - 1) == '\\';
+            for (String digits : Arrays.asList(escape.group("hex2"), escape.group("hex4"), escape.group("hex5"))) {
+                if (digits != null) {
+                    appendCodePoint(result, HexFormat.fromHexDigits(digits));
+                }
+            }
+            if (escape.group("simple") != null) {
+                appendCodePoint(
+                        result,
+                        ("\\" + escape.group("simple")).translateEscapes().charAt(0));
             }
         }
+        if (!afterBackslash) {
+            offsets[result.length()] = text.length();
+        }
         return result.toString();
+    }
+
+    private static void appendCodePoint(StringBuilder result, int codePoint) {
+        if (codePoint <= Byte.MAX_VALUE) {
+            result.append((char) codePoint);
+        } else if (result.isEmpty() || result.charAt(result.length() - 1) != NON_ASCII) {
+            result.append(NON_ASCII);
+        }
     }
 }

@@ -66,6 +66,21 @@ class SecretReferencesTest {
     }
 
     @Test
+    void redactsASecretWhoseBytesAreEscaped() throws Exception {
+        SecretFiles.writeSecret(directory.resolve("key"), "portão-é");
+        SecretReferences secrets = new SecretReferences(directory);
+        secrets.resolveReferences("{secret:key}");
+
+        assertThat(List.of(
+                        "port\\xc3\\xa3o-\\xc3\\xa9",
+                        "port\\xe3o-\\xe9",
+                        "port\\303\\243o-\\303\\251",
+                        "port\\U000000e3o-\\u00e9"))
+                .map(text -> secrets.redactSecrets("got " + text + " at 0"))
+                .containsOnly("got {secret:key} at 0");
+    }
+
+    @Test
     void readsOnlyPrivateFilesOfTheDirectoryItself() throws Exception {
         SecretFiles.writePublic(directory.resolve("public"), "value");
         SecretReferences secrets = new SecretReferences(directory);
