@@ -785,3 +785,6 @@ From reading the changes.
 | `findCause` ignores an abandoned relocation | No. The check was wrong |
 | `stopsAskingOnceHalfOfTheTimeForADecisionHasPassed` was deleted with its rule | Slightly. `SaturatedOriginTest` no longer has a bid that misses the decision deadline |
 | `ConstantsTest`, `SiteLogFaultTest`, `LedgerReplicaTest`, `RequestInboxTest` | No: stricter, or the same assertions |
+
+**A wrong rule in the second checker.** It let a cancel overtake a move's start only if `cancelling` directly followed `placed`. A prepared move has `cutover` and `handed_over` in between,
+so one run in which a cancel came 2 ms after such a start failed. The rule now skips those two events.

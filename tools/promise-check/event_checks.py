@@ -90,8 +90,8 @@ def check_task_events(checker, task):
     for event in starts:
         checker.require(any(get_placement(vars(run)) == get_placement(event) for run in runs),
                         "events.start_without_execution", event, runs)
-    # A cancel can overtake the start that follows an automatic move, and no event follows a task's end.
-    last_types = [event["type"] for event in events if event["type"] != "refused"][-3:]
+    # A cancel can overtake the start that follows an automatic or prepared move, and no event follows a task's end.
+    last_types = [event["type"] for event in events if event["type"] not in ("refused", "cutover", "handed_over")][-3:]
     for run in runs[:-1] if last_types == ["placed", "cancelling", "cancelled"] else runs:
         if run.start_us < checker.record.summary["end_us"]:
             faults = checker.record.describe_faults(run.start_us, run.start_us + 2 * SECOND_US, (origin, run.site))
