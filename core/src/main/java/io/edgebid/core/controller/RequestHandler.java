@@ -223,6 +223,10 @@ final class RequestHandler {
                 TaskSpec.getDescriptor().getFields().stream()
                         .filter(field -> !current.getField(field).equals(next.getField(field)))
                         .forEach(field -> diff.addFields(field.getName()));
+                if (Placements.isPinnedUpdateDelayed(task) && !current.equals(task.getSpec())) {
+                    // The declared version does not run, and a PUT without a host would let it.
+                    diff.addFields("host");
+                }
             }
             String error = diff.getExists() && diff.getFieldsCount() == 0
                     ? null

@@ -101,7 +101,9 @@ public final class MoveRequests {
         OwedMove owed = stored.getOwedMove();
         boolean atTarget = target == null || Placements.isAtTarget(stored.getPlacement(), target);
         boolean repeated = spec.equals(Placements.getDeclaredSpec(stored))
-                && (target == null || (owed.hasSpec() ? owed.getTarget().equals(target) : atTarget));
+                && (target == null
+                        ? !Placements.isPinnedUpdateDelayed(stored)
+                        : (owed.hasSpec() ? owed.getTarget().equals(target) : atTarget));
         // An update takes over an owed offload or recall only after a failure, which the update may repair.
         boolean blocked =
                 (owed.getCause() == MoveCause.MOVE_CAUSE_OFFLOAD || owed.getCause() == MoveCause.MOVE_CAUSE_RECALL)
@@ -124,7 +126,7 @@ public final class MoveRequests {
         move.cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_UPDATE);
         RefusalReason reason = blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task);
         if (repeated) {
-            answerUnchanged(task, request);
+            answerUnchanged(task, target, request);
         } else if (reason != null) {
             moves.refuse(move, reason, List.of());
         } else if (inPlace) {
@@ -179,7 +181,7 @@ public final class MoveRequests {
         coordinator.start(move);
     }
 
-    private void answerUnchanged(TaskRecord task, OpenRequest request) {
+    private void answerUnchanged(TaskRecord task, @Nullable MoveTarget target, OpenRequest request) {
         Move other = moves.findMove(task.getSpec().getId());
         boolean updating = task.getOwedMove().hasSpec();
         // An update whose request is still open may yet change the spec, or change it back.
@@ -192,6 +194,9 @@ public final class MoveRequests {
                     request,
                     Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));
             return;
+        }
+        if (target == null && task.getOwedMove().hasTarget() && Placements.isOwedNewSpec(task)) {
+            origin.unpinUpdate(task);
         }
         Placement placement = task.getPreparation().getWinner().hasSpec()
                 ? task.getPreparation().getWinner()

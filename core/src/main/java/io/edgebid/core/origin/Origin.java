@@ -342,6 +342,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
     }
 
+    /** The owed update keeps its winner, but any site may replace that. */
+    void unpinUpdate(TaskRecord task) {
+        writer.saveTask(
+                task.toBuilder().setOwedMove(task.getOwedMove().toBuilder().clearTarget()));
+    }
+
     /** Places a task that no longer runs at the winner that was waiting for that, and returns whether there is one. */
     private boolean cutOver(TaskRecord.Builder task) {
         Placement winner = preparations.takeWinner(task);
@@ -405,9 +411,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** A completion ends one version of a task. An acknowledged later one continues from its checkpoint. */
     private void handleCompletion(TaskRecord task, PlacementStatus status) {
-        // The answer to an open request replaces the move that is owed.
-        TaskSpec declared = task.hasRequest() ? task.getSpec() : Placements.getDeclaredSpec(task);
-        if (!declared.equals(task.getSpec()) && status.getCheckpoint().getElapsedMs() < declared.getDurationMs()) {
+        if (Placements.continuesAfterCompletion(task, status)) {
             // No working version is left to keep.
             takeBack(
                     task.toBuilder()
@@ -416,6 +420,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                     status);
             return;
         }
+        // The answer to an open request replaces the move that is owed.
+        TaskSpec declared = task.hasRequest() ? task.getSpec() : Placements.getDeclaredSpec(task);
         // If the report of its start was lost, an open request is answered from this one.
         Placement.Builder completed = task.getPlacement().toBuilder()
                 .setMachine(status.getMachine())

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
@@ -44,6 +45,11 @@ public final class Placements {
     /** Returns whether the task is owed an update to another spec. */
     static boolean isOwedNewSpec(TaskRecordOrBuilder task) {
         return task.getOwedMove().hasSpec() && !task.getOwedMove().getSpec().equals(task.getSpec());
+    }
+
+    /** Returns whether a fault delays an update that only one site or machine may take. */
+    public static boolean isPinnedUpdateDelayed(TaskRecord task) {
+        return task.getOwedMove().hasTarget() && !TaskCounts.isPreparing(task);
     }
 
     /** Returns the spec under which the task runs at {@code winner}. */
@@ -99,6 +105,13 @@ public final class Placements {
     /** Returns whether the task has completed, although its execution may still be exiting. */
     public static boolean isCompletion(PlacementStatus status) {
         return status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
+    }
+
+    /** Returns whether an acknowledged later version continues from the checkpoint of the completion in {@code status}. */
+    public static boolean continuesAfterCompletion(TaskRecord task, PlacementStatus status) {
+        return !task.hasRequest()
+                && isOwedNewSpec(task)
+                && status.getCheckpoint().getElapsedMs() < getDeclaredSpec(task).getDurationMs();
     }
 
     /** Returns the status that the host would have sent once the completed task's execution had exited. */

@@ -78,7 +78,7 @@ final class Suspensions {
         if (task.hasPreparation()) {
             task = origin.getPreparations().abortPreparation(task, AbortCause.REPLACED);
         }
-        if (move.request == null && Placements.isForFailedUpdate(task, winner)) {
+        if (move.request == null && task.hasPlacement() && Placements.isForFailedUpdate(task, winner)) {
             if (!tryPrepare(move, task, winner, readiness.readyNanos())) {
                 origin.releaseHold(move.spec.getId(), winner);
                 moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());

@@ -63,6 +63,9 @@ public final class MovePlanner {
     /** The tasks that were refused at their last try. Their retries may never end, so no other move yields to them. */
     private final Set<String> refusedTaskIds = new HashSet<>();
 
+    /** The tasks whose old version has just found no site. The version that they are owed may fit, so it is tried next. */
+    private final Set<String> updateDueTaskIds = new HashSet<>();
+
     private final Set<String> retryingTaskIds = new HashSet<>();
     /** What each open background move away from this site will add to its uplink. */
     private final Map<String, Integer> addedUplinkMbpsByTaskId = new HashMap<>();
@@ -137,8 +140,11 @@ public final class MovePlanner {
             TaskRecord task = move.task();
             String taskId = task.getSpec().getId();
             long nowNanos = context.getNowNanos();
-            long dueNanos = dueNanosByTaskId.getOrDefault(
-                    taskId, nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
+            long dueNanos = updateDueTaskIds.contains(taskId)
+                    ? nowNanos
+                    : dueNanosByTaskId.getOrDefault(
+                            taskId,
+                            nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
             boolean movable = task.hasPlacement() ? isMovable(task, move.cause()) : !moves.isMoving(taskId);
             if (dueNanos <= nowNanos && movable && moves.getMoveCount() >= MAX_MOVE_COUNT) {
                 nextQueuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, nowNanos));
@@ -165,11 +171,22 @@ public final class MovePlanner {
         if (refusedTaskIds.remove(taskId)) {
             retryingTaskIds.add(taskId);
         }
+        updateDueTaskIds.remove(taskId);
         moves.relocate(task, cause, reason -> {
+            if (cause != MoveCause.MOVE_CAUSE_UPDATE && isUpdating(task) && !isTransient(reason)) {
+                updateDueTaskIds.add(taskId);
+            }
             retryingTaskIds.remove(taskId);
             refusedTaskIds.add(taskId);
             claims.recordRefusal(task, reason);
         });
+    }
+
+    /** Returns whether the refusal says nothing about the room for the task. */
+    private static boolean isTransient(RefusalReason reason) {
+        return reason == RefusalReason.REFUSAL_REASON_TASK_BUSY
+                || reason == RefusalReason.REFUSAL_REASON_OVERLOADED
+                || reason == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
     }
 
     /** Lists each task once: the longest queued first, so that none starves; then those that run nowhere; then by urgency. */
@@ -177,6 +194,12 @@ public final class MovePlanner {
         Map<String, DueMove> movesByTaskId = new LinkedHashMap<>();
         BiConsumer<TaskRecord, MoveCause> addMove =
                 (task, cause) -> movesByTaskId.putIfAbsent(task.getSpec().getId(), new DueMove(task, cause));
+        updateDueTaskIds.removeIf(taskId -> {
+            TaskRecord task = tasks.findById(taskId);
+            return task == null || !isUpdating(task) || task.hasPreparation();
+        });
+        updateDueTaskIds.forEach(
+                taskId -> addMove.accept(requireNonNull(tasks.findById(taskId)), MoveCause.MOVE_CAUSE_UPDATE));
         tasks.listPending().forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_RECOVERY));
         for (String host : tasks.listHosts()) {
             if (!context.isLocal(host)) {

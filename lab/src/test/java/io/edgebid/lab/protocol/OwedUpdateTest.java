@@ -1,0 +1,110 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskSpecs;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
+class OwedUpdateTest extends AbstractUpdateTest {
+    private final TaskSpec.Builder newVersion = createTask(TASK).setModel("new");
+
+    OwedUpdateTest() {
+        stateSize = 100;
+    }
+
+    @Test
+    void versionThatFailedToPrepareStartsIfTheOldOneFitsNowhere() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 2, NO_CACHE))
+                .addSite(createSiteWithPolicy(SPARE, 1, NO_CACHE)));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setAcceleratorSlots(2), HOST), HOST);
+        awaitReady(TASK);
+        List.of(ORIGIN, SPARE).forEach(site -> failPreparations(site, 100));
+        assertThat(putTask(newVersion).getPreparing()).isTrue();
+        city.advanceMillis(1000);
+
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+        city.advanceMillis(12_000);
+
+        assertUpdated();
+        restartSite(HOST);
+    }
+
+    @Test
+    void latencyMoveThatFindsNoSiteDoesNotHideAnUpdate() {
+        startReadyTaskAt(HOST, createTask(TASK));
+        city.submitTask(ORIGIN, createTask("filler").setAcceleratorSlots(2));
+        List.of(HOST, SPARE).forEach(site -> failPreparations(site, 100));
+        assertThat(putTask(newVersion.setLatencyLimitMs(300)).getPreparing()).isTrue();
+        List.of(HOST, SPARE).forEach(site -> city.setRoundTrip(ORIGIN, site, 120));
+        city.advanceMillis(15_000);
+
+        List.of(HOST, SPARE)
+                .forEach(site -> city.listNodes(site)
+                        .forEach(node -> node.getProcessModel().setPreparationFailures(_ -> Long.MAX_VALUE)));
+        city.advanceMillis(80_000);
+
+        assertUpdated();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void putWithoutAHostLiftsTheHostOfAnOwedUpdate(int putDelayMillis) {
+        startPinnedUpdate();
+        city.advanceMillis(putDelayMillis);
+
+        assertThat(putTask(newVersion).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        city.advanceMillis(15_000);
+
+        assertUpdated();
+        restartSite(HOST);
+    }
+
+    @Test
+    void diffListsTheHostOfAnUpdateThatAFaultDelays() {
+        startPinnedUpdate();
+        assertThat(listChangedFields()).isEmpty();
+
+        city.advanceMillis(5000);
+
+        assertThat(listChangedFields()).containsExactly("host");
+        restartSite(HOST);
+        city.advanceMillis(15_000);
+    }
+
+    private void startPinnedUpdate() {
+        startReadyTaskAt(ORIGIN, createTask(TASK));
+        assertThat(putTask(SubmitTask.newBuilder().setSpec(newVersion).setHost(HOST))
+                        .getPreparing())
+                .isTrue();
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+    }
+
+    private List<String> listChangedFields() {
+        return city.callSite(
+                        ORIGIN,
+                        ClientRequest.newBuilder()
+                                .setDiffTasks(TaskSpecs.newBuilder().addTasks(newVersion)))
+                .getDiffs()
+                .getTasks(0)
+                .getFieldsList();
+    }
+
+    private void assertUpdated() {
+        assertThat(getTask().getSpec().getModel()).isEqualTo(newVersion.getModel());
+        assertThat(getTask().getReady()).isTrue();
+        assertThat(getTask().hasDelayedMove()).isFalse();
+    }
+}
