@@ -83,13 +83,15 @@ public final class CheckpointGate {
         boolean current = task != null
                 && !TaskTable.hasEnded(task)
                 && Placements.matches(task.getPlacement(), site, reported.getAttempt());
-        boolean stopped = reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
+        boolean completed = reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
+        // A completion waits for its blob only if an update continues from it.
+        boolean stopped = (completed && task != null && current && Placements.continuesAfterCompletion(task, reported))
+                || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
                 || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
         boolean lacking = lacksBlob(reported.getCheckpoint());
         boolean needed = lacking
                 && context.getLedger().hasFormat(Formats.RELEASE_0_3)
-                && reported.getPhase() != PlacementPhase.PLACEMENT_PHASE_COMPLETED
-                && ((current && stopped) || origin.getResults().needsState(reported));
+                && ((current && stopped) || (!completed && origin.getResults().needsState(reported)));
         PlacementStatus status =
                 task != null && current && !stale ? delays.markStatus(task, reported, needed) : reported;
         if (needed) {

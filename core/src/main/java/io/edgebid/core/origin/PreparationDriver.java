@@ -161,7 +161,7 @@ public final class PreparationDriver {
         }
         Transfer transfer = getTransfer(task);
         if (extendsDuration(task)) {
-            // A completion would drop a final state that is a blob.
+            // A host of release 0.4.0 drops the final state of a completion if that is a blob.
             long remainingNanos = Timing.fromMillis((double) task.getSpec().getDurationMs()
                     - status.getCheckpoint().getElapsedMs());
             transfer.completionNanos = context.getNowNanos() + Math.min(remainingNanos, 2 * Cutovers.MAX_PREPARATION);

@@ -194,9 +194,9 @@ final class RunningExecution {
         boolean completed = stopReason == StopReason.STOP_REASON_COMPLETED
                 || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
         ExecutionStatus.Builder status = createStatus(progress, revision + 1);
-        if (completed || cancelled) {
-            // Nothing continues from it, so it neither waits for a blob nor names one, for which the leader would wait.
-            boolean inline = progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
+        boolean inline = progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
+        if (cancelled || (completed && inline)) {
+            // It needs no blob, so it waits for none. An update may continue from the large state of a completion.
             status.setCheckpoint(runningTime.createCheckpoint(inline ? progress.state() : ByteString.EMPTY));
         } else if (checkpoints.takeState(progress.state(), nowNanos)) {
             status.setCheckpoint(checkpoints.createCheckpoint(runningTime));
@@ -217,8 +217,8 @@ final class RunningExecution {
     /** Returns what {@link SavedExecutions} keeps. Its phase is STOPPED only if its state is that of an orderly stop. */
     ExecutionStatus describeForDisk() {
         TaskExecutor.Progress progress = getProgress();
-        boolean completed = hasCompleted() || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
-        // As in its ordinary status, a completion has no blob.
+        boolean completed = hasCompleted();
+        // A recovered completion must not wait for a blob, since the task could restart meanwhile.
         boolean withState = !completed || progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
         return ExecutionStatus.newBuilder()
                 .setExecutionId(assignment.getExecutionId())
@@ -234,7 +234,9 @@ final class RunningExecution {
     }
 
     private boolean hasCompleted() {
-        return stopReason == StopReason.STOP_REASON_COMPLETED || execution.hasCompleted();
+        return stopReason == StopReason.STOP_REASON_COMPLETED
+                || execution.hasCompleted()
+                || execution.getProgress().phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
     }
 
     private String describeCheckpointError(TaskExecutor.Progress progress) {

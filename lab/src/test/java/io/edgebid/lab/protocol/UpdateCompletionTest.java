@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
@@ -46,6 +47,24 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         assertRunningNewVersion();
         assertNoStateLost(TASK);
         assertThat(listEventKinds(TASK)).doesNotContain(EventKind.EVENT_KIND_COMPLETED);
+    }
+
+    /** The lost winner rules out a cutover before the old duration ends. */
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void updateContinuesFromTheLargeFinalStateOfACompletion(String site) {
+        stateSize = 20_000;
+        startReadyTaskAt(site, createTask(TASK).setDurationMs(OLD_DURATION_MS));
+        assertThat(putTask(SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(SPARE))
+                        .getPreparing())
+                .isTrue();
+
+        city.partitionSites(SPARE);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listExecutions(TASK).getFirst().stopReason()).hasToString("COMPLETED");
+        assertRunningNewVersion();
+        assertNoStateLost(TASK);
     }
 
     @Test
