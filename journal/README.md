@@ -88,3 +88,91 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The published figures before release 0.4.0](earlier-figures.md)
 - [The figures of release 0.4.0, run by run](release-0.4.0.md)
 - [Waits and shares against release 0.1.0](against-release-0.1.0.md)
+
+## Bugs
+
+One file for each: who found it, how it showed, its cause, the fix and its test. [Some limits remain](open-limits.md).
+
+- [An absent origin kept a bidder full and idle](bug-absent-origin-keeps-capacity.md)
+- [An undecodable id addressed another task](bug-altered-task-ids.md)
+- [Answers that did not match what happened](bug-answers-differ-from-requests.md)
+- [`apply` retried with new keys, and a silent site delayed all others](bug-apply-retries.md)
+- [One cancel also ended a later task with the same id](bug-cancel-ends-later-task.md)
+- [A changed `peer_port` stopped large checkpoints](bug-changed-peer-port-stops-checkpoints.md)
+- [Changing `user` left every node unable to restart](bug-changed-user.md)
+- [A chat message with a camera's id failed that camera](bug-chat-message-fails-camera.md)
+- [The chat example lost the tokens of split characters](bug-chat-multibyte-tokens.md)
+- [A task with a closed port stayed `ready`](bug-closed-port-stays-ready.md)
+- [The completion of an old version ended an acknowledged update](bug-completion-ends-updated-task.md)
+- [One copied voter directory ran the site's tasks twice](bug-copied-voter-directory.md)
+- [A task was cut over to a site beyond its latency limit](bug-cutover-beyond-latency-limit.md)
+- [The dashboard and the report showed stale or wrong figures as current](bug-dashboard-stale-labels.md)
+- [One dead voter and one restart kept a site down](bug-dead-voter-and-restart.md)
+- [A healthy host stayed revoked while its witness was down](bug-dead-witness-keeps-host-revoked.md)
+- [A decline for weights kept a negotiation open](bug-decline-for-weights-repeats.md)
+- [A drain was done while its task loaded, and its command gave up during a load](bug-drain-done-while-loading.md)
+- [A drain stalled, and listed nothing as blocked](bug-drain-stalls-silently.md)
+- [A process completed up to 0.11 s before its duration](bug-early-completion.md)
+- [Empty disks lost placements silently](bug-empty-disks.md)
+- [`last_failure` returned escaped parameters](bug-escaped-parameters-in-failure.md)
+- [A subscription missed events without a gap](bug-events-missed-without-gap.md)
+- [The wait for an eviction used up `startup_timeout_s`](bug-eviction-uses-up-startup-timeout.md)
+- [A resumed node executed requests of any age](bug-expired-requests.md)
+- [Fencing tokens fell after `site recover` or a rollback of whole disks](bug-falling-tokens.md)
+- [A far host's large states fell behind at 2% of its rate](bug-far-host-states-fall-behind.md)
+- [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
+- [The examples' gateway ignored a reported endpoint](bug-gateway-reported-endpoint.md)
+- [`status --guests` failed on long ids](bug-guest-cursor-length.md)
+- [A leader without some of its links kept leading](bug-half-connected-leader.md)
+- [Idle model servers blocked admissions through their ports](bug-idle-servers-hold-ports.md)
+- [Routes ignored a query or body that they do not take](bug-ignored-query-and-body.md)
+- [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
+- [A later `edgebid:ready ENDPOINT` was ignored](bug-later-endpoint-ignored.md)
+- [The end of guests' lease killed their host's own tasks](bug-lease-end-during-launch-kills-all-tasks.md)
+- [Completed tasks ran again although a surviving node knew of the completion](bug-lost-completions.md)
+- [A lowered site admitted tasks beyond its declared total](bug-lowered-site-admits-beyond-its-total.md)
+- [A machine that was down during a restore rolled the site back](bug-machine-down-during-restore.md)
+- [Many models stalled a node](bug-many-models-stall-a-node.md)
+- [A unit, a `--site` and a number in a `PUT` were ignored](bug-misread-arguments.md)
+- [Model servers used more than their machine's memory](bug-model-servers-exceed-memory.md)
+- [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
+- [A leader with an old directory took an added machine for stopped](bug-outdated-leader-retires-machine.md)
+- [An acknowledged update never got its turn](bug-owed-update-never-started.md)
+- [Unplaceable tasks starved recoveries and drains](bug-pending-tasks-starve-moves.md)
+- [A pipeline dropped a late final checkpoint](bug-pipeline-drops-final-checkpoint.md)
+- [Policies ignored the weights of model servers](bug-policies-ignore-weights.md)
+- [A probe could pass against another task](bug-probe-of-foreign-port.md)
+- [`apply --prune` cancelled tasks for an invalid file](bug-prune-before-validation.md)
+- [A 4xx for a request that took effect](bug-rejection-hides-success.md)
+- [A relinked `secret_directory` stayed readable](bug-relinked-secret-directory.md)
+- [A removed token's event stream stayed open](bug-removed-token-stream.md)
+- [After `site remove`, origin and host disagreed on the witnesses](bug-removed-witness.md)
+- [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
+- [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
+- [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
+- [Clients, and nodes of other sites, accepted revoked certificates](bug-revoked-certificates-accepted.md)
+- [A crash of the leader's machine reset a task's running time](bug-running-time-reset.md)
+- [A busy host's crash lost up to 40 s of state](bug-sampled-states.md)
+- [Every offload was refused after `Edgebid-Sent-Ms` wrapped](bug-sent-time-wrap.md)
+- [A cut of just under 2 s stopped tasks on a long link](bug-short-cut-on-long-link.md)
+- [`city init` accepted removals that cost a site its quorum](bug-shrunk-site.md)
+- [With one slow disk, a restarted site never elected a leader](bug-slow-disk-blocks-recovery.md)
+- [One stalled or slow disk stopped checkpoints, moves and restarts](bug-slow-disk-stops-checkpoints.md)
+- [A restart keeps an ended task's id in use (open)](bug-snapshot-extends-retention.md)
+- [A task that restarted at its origin kept its previous host's checkpoint error](bug-stale-checkpoint-error.md)
+- [The origin's checkpoint fell behind after a link cut, during its outage, and on a thin uplink](bug-stale-origin-copy.md)
+- [A model server's `start` had the secret of its `prepare`](bug-stale-secret-at-start.md)
+- [A follower's stalled sync blocked its whole node](bug-stalled-follower-blocks-its-node.md)
+- [`city status --wait` listed a dead machine as ready](bug-status-wait-stale-machine.md)
+- [A task was simulated after a failover, and reported `completed`](bug-task-simulated-after-failover.md)
+- ["Until any third machine runs" was false](bug-third-machine.md)
+- [The client never tried a fourth node](bug-three-silent-nodes.md)
+- [A corrupt file stopped a node without its name](bug-unnamed-corrupt-file.md)
+- [Moves that cut over unprepared, or never ended](bug-unprepared-updates.md)
+- [An unread event stream is not closed after 10 s](bug-unread-streams.md)
+- [Final states were lost when no leader could record them](bug-unsaved-final-states.md)
+- [Exit code 0 with unwritable output](bug-unwritable-output.md)
+- [A PUT without a host inherited an earlier PUT's dead host](bug-update-inherited-dead-host.md)
+- [An update that followed a completion lost a large final state](bug-update-lost-final-state.md)
+- [An update or a drain made its own site shed](bug-update-makes-its-site-shed.md)
+- [The uplink's overcommit ratio ignored a reload](bug-uplink-ratio-ignores-reload.md)

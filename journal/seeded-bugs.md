@@ -122,3 +122,12 @@ to 7.13 in the second. The difference follows the declines, 0.16 against 0.23 pe
 sites to learn about. The same 6 origins among 120 sites take 6.29 to 6.47. The test now allows no growth for the same
 burst. With the reserve price a request takes 4.5 to 4.9 messages, and the scaled burst added 0.15 and 0.39 on two
 commits, so the test allows it 0.6. A bound of 8% was tried and failed on the second.
+
+## Release 0.5.0
+
+The fixes made the recorded seeds of 45 of the 69 mutations stale, and two mutations needed a change:
+
+| Mutation | Problem | Change |
+|---|---|---|
+| `forwarding-ignores-uplink` | Seeds 1..300 missed it, now that a move tests its forwarding in a second place | It disables the test that all of those places share |
+| `recovery-ignores-missing-voters` | A search of some minutes on eight cores found no failing seed; we did not trace why | Left to `DeadVoterTest`, in which two cases fail with it applied |

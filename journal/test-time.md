@@ -42,3 +42,8 @@ restart of a whole site, TLS with tokens, the event commands and the counter exa
 
 `bin/test` took 19:24 on two cores of a busy host. A node's warm-up now covers prepared moves, and a random run waits for loads. Six more tests are tagged `slow`,
 which took 272 s of that: the first random seeds, the counter example, the restart of a whole site, the interrupt of a paused city, the event commands and the growth of messages.
+
+## Side by side
+
+`.ci/run` took 47 minutes on 32 cores with its parts in turn. Maven's tests now get half of the cores, with four for each test JVM, and the fault checks the other half.
+Those run in a copy of the checkout, since Maven replaces the jars. On four cores the second checker's 21 nodes did not restart within its 30 s, so it needs more.
