@@ -140,6 +140,10 @@ public final class StatusRelay {
                         .contains(status.getCheckpoint().getBlob())) {
             fetchBlob(witness, relayed, () -> recordStatus(witness, relayed, status));
         } else {
+            if (status.getCheckpoint().hasBlob()) {
+                // Without its blob, the status no longer shows that it had a state.
+                origin.getResults().recordLostState(status);
+            }
             recordStatus(
                     witness, relayed, origin.getResults().needsState(status) ? status : Checkpoints.removeBlob(status));
         }

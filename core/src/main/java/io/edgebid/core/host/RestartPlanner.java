@@ -51,7 +51,13 @@ final class RestartPlanner {
     /** Gives the task an execution, on another machine if need be, or returns it if it cannot run here. It may also have to wait. */
     void assignExecution(Reservation.Builder reservation) {
         if (hasObsoleteEpoch(reservation)) {
-            reservation.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
+            // A new epoch under which nothing starts would invalidate the state that the dead machine has saved.
+            boolean resumable = !workers.isDead(reservation.getMachine())
+                    || changeMachine(reservation, admitElsewhere(reservation, _ -> true));
+            reservation.setState(
+                    resumable
+                            ? ReservationState.RESERVATION_STATE_SUSPENDED
+                            : ReservationState.RESERVATION_STATE_RETURNED);
             return;
         }
         boolean fits = workers.supportsTask(

@@ -40,7 +40,10 @@ record SavedExecutionRecorder(
         // The origin may be about to release any other reservation.
         boolean continuesHere =
                 reservation != null && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED;
-        if (status.getCompleted() || (!continuesHere && Checkpoints.hasState(status.getCheckpoint()))) {
+        // Another origin may have restarted the task while this site was down.
+        boolean originNeedsState = !continuesHere
+                || (latest && !context.isLocal(status.getAssignment().getOrigin()));
+        if (status.getCompleted() || (originNeedsState && Checkpoints.hasState(status.getCheckpoint()))) {
             lateResults.addResult(status, status.getCompleted(), acknowledge);
         } else {
             acknowledge.run();

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -51,16 +52,30 @@ public final class ResultRecorder {
     /** Shows a checkpoint error if a host's late state comes after the task has restarted from a much older one. */
     public void recordLostState(PlacementStatus status) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
+        // Only a late result, whose attempt has no id, uses this phase for a planned stop alone.
+        boolean plannedStop =
+                status.getAttempt().getId() == 0 && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED;
         if (task != null
                 && !TaskTable.hasEnded(task)
-                && status.getAttempt().getId() == 0
                 && status.getEpoch() >= task.getFirstEpoch()
                 && status.getEpoch() < task.getEpoch()
-                && Checkpoints.isLoss(
-                        status.getCheckpoint(),
-                        status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED,
-                        task.getCheckpoint())) {
+                && Checkpoints.isLoss(status.getCheckpoint(), plannedStop, task.getCheckpoint())) {
             writer.saveTask(task.toBuilder().setCheckpointError(Checkpoints.LATE_STATE_ERROR));
+            markLocalReservation(task);
+        }
+    }
+
+    /** A site sends itself no renewals, so only a change of the reservation's error clears that of the task. */
+    private void markLocalReservation(TaskRecord task) {
+        Reservation reservation = context.getLedger()
+                .getReservations()
+                .findByAttempt(
+                        context.getSiteId(), Placements.toAttempt(task.getSpec().getId(), task.getPlacement()));
+        if (context.isLocal(task.getPlacement().getSite())
+                && reservation != null
+                && reservation.hasCheckpointError()
+                && reservation.getCheckpointError().isEmpty()) {
+            context.writeReservation(reservation.toBuilder().setCheckpointError(Checkpoints.LATE_STATE_ERROR));
         }
     }
 

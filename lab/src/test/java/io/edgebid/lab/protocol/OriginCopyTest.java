@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of the checkpoint from which a task continues when its origin loses its host. */
 class OriginCopyTest extends AbstractCheckpointTest {
@@ -62,6 +63,31 @@ class OriginCopyTest extends AbstractCheckpointTest {
         assertAtMostTenSecondsLost(TASK);
         city.advanceMillis(10_000);
         city.listNodes(SPARE).forEach(node -> assertThat(listBlobFiles(node)).isEmpty());
+    }
+
+    @Test
+    void restartBeforeAThinWitnessHasDeliveredTheStateIsShownAsAnError() {
+        List<String> ids = restartOriginBehindThinWitness();
+
+        List<String> withoutError = ids;
+        for (int step = 0; step < 200; step++) {
+            city.advanceMillis(100);
+            withoutError = listTasksWithoutError(withoutError);
+        }
+
+        withoutError.forEach(this::assertAtMostTenSecondsLost);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a recovery does not wait for a state that is being fetched from a witness",
+            withExceptions = AssertionError.class)
+    void returningOriginWaitsForTheStatesOfAThinWitness() {
+        List<String> ids = restartOriginBehindThinWitness();
+
+        city.advanceMillis(30_000);
+
+        ids.forEach(this::assertAtMostTenSecondsLost);
     }
 
     @Test
@@ -124,6 +150,26 @@ class OriginCopyTest extends AbstractCheckpointTest {
 
         assertRunningAt(TASK, ORIGIN);
         assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
+    }
+
+    /** The origin returns after its host is lost. The witness needs 9 s to send it all states. */
+    private List<String> restartOriginBehindThinWitness() {
+        int taskCount = 32;
+        List<MachineGroup> machines = List.of(new MachineGroup(1, taskCount, 1 << 20));
+        startCity(CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 10_000, machines))
+                .addSite(CitySite.of(HOST, null, 10_000, machines))
+                .addSite(CitySite.of(SPARE, null, 60, List.of(new MachineGroup(1, 0, 1024)))));
+        List<String> ids = createIds(TASK, taskCount);
+        ids.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id), HOST), HOST));
+        city.advanceMillis(8000);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(25_000);
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.INTACT));
+        city.runUntil(
+                () -> ids.stream().anyMatch(id -> states.listExecutions(id).size() == 2), 30_000);
+        return ids;
     }
 
     private List<String> listTasksWithoutError(List<String> ids) {

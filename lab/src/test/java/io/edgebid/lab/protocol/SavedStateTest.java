@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
@@ -99,6 +100,68 @@ class SavedStateTest extends AbstractCheckpointTest {
         assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEqualTo(Checkpoints.LATE_STATE_ERROR);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 100_000})
+    void nodeThatStartsLateAfterARestartOfItsSiteKeepsItsState(int size) {
+        stateSize = size;
+        startCity(CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 1)));
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
+        city.advanceMillis(6000);
+        city.listNodes(ORIGIN).forEach(this::shutDown);
+        city.listNodes(ORIGIN).subList(0, WORKER).forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(30_000);
+        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TaskState.TASK_STATE_PENDING);
+
+        awaitNextExecution(this::restartDeadNodes, 20_000);
+
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void finalStateOfAGuestThatReturnsWithItsWholeHostIsShownAsAnError() {
+        startGuestOnLastNode(/* originSlots= */ 1);
+        awaitNextExecution(() -> city.listNodes(HOST).forEach(this::shutDown), 30_000);
+
+        restartSite(HOST);
+        city.advanceMillis(5000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEqualTo(Checkpoints.LATE_STATE_ERROR);
+    }
+
+    @Test
+    void pendingGuestContinuesWithoutAnErrorWhenItsWholeHostReturns() {
+        startGuestOnLastNode(/* originSlots= */ 0);
+        city.listNodes(HOST).forEach(this::shutDown);
+        city.advanceMillis(10_000);
+
+        awaitNextExecution(() -> restartSite(HOST), 30_000);
+        city.advanceMillis(5000);
+
+        assertNoStateLost(TASK);
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
+    }
+
+    @Test
+    void errorOfALateStateEndsWithTheNextCheckpointAtTheOrigin() {
+        startGuestOnLastNode(/* originSlots= */ 1);
+        city.advanceMillis(30_000);
+        SimulatedNode worker = city.getNode(HOST, WORKER);
+        city.isolateNode(worker);
+        awaitNextExecution(() -> shutDown(worker), 20_000);
+        city.healCuts();
+        // The second execution takes a checkpoint before the late state arrives.
+        stateSize = 100;
+        city.advanceMillis(6000);
+        stateSize = 0;
+        worker.restart(DiskState.INTACT);
+        city.runUntil(() -> !city.getTask(ORIGIN, TASK).getCheckpointError().isEmpty(), 10_000);
+
+        stateSize = 100;
+        city.advanceMillis(10_000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
+    }
+
     @Test
     void stopThatTheLeaseCutsShortIsShownAsAnError() {
         stateSize = 100;
@@ -143,6 +206,13 @@ class SavedStateTest extends AbstractCheckpointTest {
                 () -> ids.stream().allMatch(id -> states.listExecutions(id).size() == 2), 30_000);
 
         ids.forEach(this::assertNoStateLost);
+    }
+
+    private void startGuestOnLastNode(int originSlots) {
+        stateSize = 0;
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, originSlots).addSite(createSiteWithOneWorker(HOST, 1)));
+        assertPlaced(originSlots == 0 ? city.submitTask(ORIGIN, createTask(TASK)) : submitTaskToHost(), HOST);
+        city.advanceMillis(6000);
     }
 
     private SimulatedNode stopIsolatedNodeBesideAFreeMachine() {
