@@ -123,10 +123,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
 - [The examples' gateway ignored a reported endpoint](bug-gateway-reported-endpoint.md)
 - [`status --guests` failed on long ids](bug-guest-cursor-length.md)
+- [A guest lost the state of a planned stop without an error](bug-guest-loses-final-state-silently.md)
 - [A leader without some of its links kept leading](bug-half-connected-leader.md)
 - [Idle model servers blocked admissions through their ports](bug-idle-servers-hold-ports.md)
 - [Routes ignored a query or body that they do not take](bug-ignored-query-and-body.md)
 - [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
+- [A node that started late after a restart of its site lost its saved states](bug-late-node-after-site-restart.md)
+- [A task at its origin kept the error of a late state](bug-late-state-error-never-clears.md)
 - [A later `edgebid:ready ENDPOINT` was ignored](bug-later-endpoint-ignored.md)
 - [The end of guests' lease killed their host's own tasks](bug-lease-end-during-launch-kills-all-tasks.md)
 - [Completed tasks ran again although a surviving node knew of the completion](bug-lost-completions.md)
@@ -147,6 +150,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A relinked `secret_directory` stayed readable](bug-relinked-secret-directory.md)
 - [A removed token's event stream stayed open](bug-removed-token-stream.md)
 - [After `site remove`, origin and host disagreed on the witnesses](bug-removed-witness.md)
+- [A returning origin restarts tasks before their states have come from a witness](bug-restart-before-relayed-state.md)
 - [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
 - [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
 - [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
