@@ -88,6 +88,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The published figures before release 0.4.0](earlier-figures.md)
 - [The figures of release 0.4.0, run by run](release-0.4.0.md)
 - [Waits and shares against release 0.1.0](against-release-0.1.0.md)
+- [What the fixes of release 0.5.0 cost](release-0.5.0.md)
 
 ## Bugs
 

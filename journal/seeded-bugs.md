@@ -125,7 +125,7 @@ commits, so the test allows it 0.6. A bound of 8% was tried and failed on the se
 
 ## Release 0.5.0
 
-The fixes made the recorded seeds of 45 of the 69 mutations stale, and two mutations needed a change:
+The fixes made most recorded seeds stale: 45 of the 68 that random seeds now detect needed a search. Two mutations needed a change:
 
 | Mutation | Problem | Change |
 |---|---|---|
