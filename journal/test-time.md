@@ -45,6 +45,6 @@ which took 272 s of that: the first random seeds, the counter example, the resta
 
 ## Side by side
 
-`.ci/run` took 47 minutes on 32 cores with its parts in turn. Maven's tests now get half of the cores, with eight for each test JVM, and the fault checks the other half.
-With four for each, on a busy host, the leases of `SlowStopTest` lapsed while its 300 processes printed 1 MiB each; alone on eight cores it passed.
+`.ci/run` took 47 minutes on 32 cores with its parts in turn. Maven's tests now get half of the cores, and the fault checks the other half. We tried two test JVMs, and went back to one: their ranges of free ports can overlap.
+With two on eight cores of a busy host, the leases of `SlowStopTest` lapsed while its 300 processes printed 1 MiB each; alone on eight cores it passed.
 Those run in a copy of the checkout, since Maven replaces the jars. On four cores the second checker's 21 nodes did not restart within its 30 s, so it needs more.

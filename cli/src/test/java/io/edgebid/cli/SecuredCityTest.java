@@ -25,9 +25,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -185,8 +188,11 @@ class SecuredCityTest {
             prometheus.waitForResult("sum(edgebid_executions{origin='a'}) == " + TASK_COUNT);
             prometheus.waitForResult("sum(edgebid_site_tasks{state='placed'}) == " + TASK_COUNT);
             prometheus.waitForResult("sum(edgebid_site_accelerator_slots{state='committed'}) == " + TASK_COUNT);
-            prometheus.waitForResult(
-                    "64 * sum(edgebid_site_max_reserved_ratio{resource='accelerator_slots'}) == " + TASK_COUNT);
+            // Placement prefers a machine that has loaded the model, so the tasks need not share one.
+            Map<Integer, Long> taskCountsByMachine = client.listTasks().join().stream()
+                    .collect(Collectors.groupingBy(TaskStatus::machine, Collectors.counting()));
+            prometheus.waitForResult("64 * sum(edgebid_site_max_reserved_ratio{resource='accelerator_slots'}) == "
+                    + Collections.max(taskCountsByMachine.values()));
             prometheus.waitForResult("sum(edgebid_request_duration_seconds_count{outcome='placed'}) >= " + TASK_COUNT);
             prometheus.waitForResult("sum(edgebid_time_to_ready_seconds_count{kind='camera'}) > 0");
             prometheus.waitForResult("edgebid_site_failure_tolerance{site='a'} == 1");
