@@ -3,25 +3,29 @@ package io.edgebid.cli;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.cli.site.SiteOptions;
 import io.edgebid.client.SiteAccess;
+import io.edgebid.core.model.NodeId;
 import io.edgebid.install.CityDirectory;
 import io.edgebid.install.Inventory;
+import io.edgebid.install.NodeAddress;
 import io.edgebid.install.NodeFiles;
+import io.edgebid.lab.cluster.PortReservation;
 import io.edgebid.node.config.TokenFile.Role;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** The files of sites a and b on this host, as an inventory generates them. Each machine has 64 slots. */
 record GeneratedCity(Path root, List<Path> configFiles) {
-    /** Below the launcher's and the ephemeral ports, and different for builds that run at the same time. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(8_000 + (int) (ProcessHandle.current().pid() % 90) * 20);
+    /** Never closed: a test's nodes bind their ports late and restart, and no other JVM may take them meanwhile. */
+    private static final PortReservation PORT_RESERVATION = new PortReservation();
+
+    private static final Deque<Integer> RESERVED_PORTS = new ArrayDeque<>();
 
     /** Site b has one machine. The API uses TLS unless {@code listenHost} is loopback. */
     static GeneratedCity generateCity(Path directory, int firstSiteMachineCount, String listenHost) throws IOException {
@@ -46,12 +50,18 @@ record GeneratedCity(Path root, List<Path> configFiles) {
                         .toList());
     }
 
-    static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(NEXT_PORT.getAndIncrement())) {
-            return socket.getLocalPort();
-        } catch (BindException _) {
-            return findFreePort();
+    static synchronized int findFreePort() throws IOException {
+        if (RESERVED_PORTS.isEmpty()) {
+            List<NodeId> nodes = IntStream.range(0, 50)
+                    .mapToObj(index -> new NodeId("host", index))
+                    .toList();
+            for (NodeAddress address : PORT_RESERVATION
+                    .reserveAddresses(nodes, (int) ProcessHandle.current().pid())
+                    .values()) {
+                RESERVED_PORTS.addAll(List.of(address.peerPort(), address.apiPort()));
+            }
         }
+        return RESERVED_PORTS.remove();
     }
 
     Path getClientDirectory(Role role) {
