@@ -35,7 +35,7 @@ public final class OutcomeTable {
         return switch (requestClass) {
             case REQUEST_CLASS_SHED -> SHED_LIMIT_MIB;
             case REQUEST_CLASS_SUBMISSION -> SUBMISSION_LIMIT_MIB;
-            case REQUEST_CLASS_MOVE, REQUEST_CLASS_CONTROL -> DEFAULT_LIMIT_MIB;
+            case REQUEST_CLASS_MOVE, REQUEST_CLASS_CONTROL, REQUEST_CLASS_MAINTENANCE -> DEFAULT_LIMIT_MIB;
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown request class");
         };
     }

@@ -30,6 +30,7 @@ public final class RequestClasses {
             case REQUEST_CLASS_SUBMISSION -> "submissions";
             case REQUEST_CLASS_MOVE -> "offloads and recalls";
             case REQUEST_CLASS_SHED -> "sheds";
+            case REQUEST_CLASS_MAINTENANCE -> "drains and site removals";
             case REQUEST_CLASS_CONTROL, UNRECOGNIZED -> "other requests";
         };
     }
