@@ -171,6 +171,7 @@ public final class Ledger {
                 witnessedLeases.put(
                         toSitePair(record.getPutWitnessedLease().getLease()), record.getPutWitnessedLease());
             case PUT_RECONCILED_GROUP_EPOCH -> reconciledGroupEpoch = record.getPutReconciledGroupEpoch();
+            case PUT_GROUP_NONCE, PUT_ROLLBACK_DETECTED -> {}
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());

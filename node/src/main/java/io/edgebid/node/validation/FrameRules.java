@@ -144,6 +144,7 @@ final class FrameRules {
     static final Map<String, Integer> MAX_LIST_SIZES = Map.ofEntries(
             entry(".allowed_districts", 32),
             entry(".witnesses", 16),
+            entry(".witness_nonces", 16),
             entry(".voters", 16),
             entry(".quotas", 64),
             entry("TaskDiff.fields", 64),
@@ -163,6 +164,7 @@ final class FrameRules {
             entry(".free_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_memory_mib", Site.MAX_MACHINE_COUNT),
             entry(".machines", Site.MAX_MACHINE_COUNT),
+            entry(".directory_nodes", Site.MAX_MACHINE_COUNT),
             entry("Committee.members", Site.MAX_MACHINE_COUNT),
             entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),
             entry(".locations", 16),
