@@ -1,4 +1,4 @@
-# An unread event stream is not closed after 10 s
+# Unread event streams kept a node's 64 slots
 
 Found by a model that tested the clients from outside.
 
@@ -8,17 +8,19 @@ Found by a model that tested the clients from outside.
 
 ## Cause
 
-The 10 s start when a write blocks. Until then, the client's kernel acknowledges every heartbeat into its receive buffer.
+The 10 s start when a write blocks. Until then, the client's kernel acknowledges every heartbeat into its receive buffer, and the node's own kernel queues up to 4 MiB more.
+A client that reads and one that does not send the same acknowledgements while there is room, so the node must use up that room to tell them apart.
 
 ## Fix
 
-None; the manual now states the real limit. Over HTTP/1.1, a client that reads and one that does not send the same acknowledgements while their buffers have room, so a node cannot tell them apart.
-A client whose host has gone could be found sooner with `TCP_USER_TIMEOUT`, which was not tried.
+While all 64 slots are taken, each stream gets 16 KiB of spaces before one line a second. `TCP_NOTSENT_LOWAT` limits the node's own queue to 64 KiB, which also exposes a client whose host has gone.
+
+Closing the oldest stream for a new one was rejected: 65 live clients would evict each other for ever. Padding all the time would cost every client 128 kbit/s.
 
 ## Test
 
-`EventRoutesTest` covers the limit once the buffers are full.
+`EventRoutesTest.idleStreamsThatNobodyReadsGiveWayAtTheLimit`, which also checks that a reader stays.
 
 ## Cost
 
-64 stopped clients with a valid token can occupy the streams of a node.
+1 MiB a second from a node at its limit. With Linux's default buffers a slot is free after about 25 s, and later if the client's buffer has grown. Below the limit an unread idle stream stays open, and denies nothing to anyone.

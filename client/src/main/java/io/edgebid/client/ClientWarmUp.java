@@ -106,7 +106,9 @@ final class ClientWarmUp {
 
     /** The city's authority signs with another algorithm than {@link WarmUpCredential}. */
     private static void exerciseAuthority(String authorityPem) throws GeneralSecurityException {
-        SiteTrustManager.createContext(WarmUpCredential.SITE, authorityPem).createSSLEngine();
+        SiteTrustManager.parse(WarmUpCredential.SITE, authorityPem)
+                .createContext()
+                .createSSLEngine();
         Certificate authority = CertificateFactory.getInstance("X.509")
                 .generateCertificate(new ByteArrayInputStream(authorityPem.getBytes(UTF_8)));
         authority.verify(authority.getPublicKey());

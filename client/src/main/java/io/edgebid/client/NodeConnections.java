@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -65,13 +64,13 @@ final class NodeConnections {
             ClientTransport transport,
             EventLoop loop,
             URI url,
-            @Nullable SSLContext sslContext,
+            @Nullable SiteAuthority authority,
             Http2Session.Observer observer) {
         this.observer = observer;
         this.url = url;
         addresses = transport.getAddresses(url.getHost());
         this.loop = loop;
-        dialer = new NodeDialer(transport, loop, url, sslContext);
+        dialer = new NodeDialer(transport, loop, url, authority);
         pool = new ConnectionPool(loop, this::openPooledChannel);
         negotiation = loop.newSucceededFuture(true);
     }

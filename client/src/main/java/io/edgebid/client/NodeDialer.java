@@ -30,16 +30,16 @@ final class NodeDialer {
     private final EventLoop loop;
     private final URI url;
     private final HostAddresses addresses;
-    private final @Nullable SSLContext sslContext;
+    private final @Nullable SiteAuthority authority;
     private final Executor handshakeExecutor;
     private final Bootstrap bootstrap;
 
-    NodeDialer(ClientTransport transport, EventLoop loop, URI url, @Nullable SSLContext sslContext) {
+    NodeDialer(ClientTransport transport, EventLoop loop, URI url, @Nullable SiteAuthority authority) {
         this.loop = loop;
         this.url = url;
         addresses = transport.getAddresses(url.getHost());
         handshakeExecutor = transport.getHandshakeExecutor();
-        this.sslContext = sslContext;
+        this.authority = authority;
         bootstrap = new Bootstrap()
                 .group(loop)
                 .channelFactory(NioSocketChannel::new)
@@ -52,12 +52,21 @@ final class NodeDialer {
     Future<Channel> openChannel(boolean offersHttp2) {
         Promise<Channel> connection = loop.newPromise();
         Promise<Channel> result = loop.newPromise();
+        Promise<Boolean> reloaded = loop.newPromise();
+        if (authority == null) {
+            reloaded.setSuccess(true);
+        } else {
+            authority.reloadFile(() -> reloaded.setSuccess(true));
+        }
         onSuccess(
-                addresses.resolveAddresses(loop, REFRESH_TIMEOUT_MS),
+                reloaded,
                 result,
-                found -> new ConnectionRace(
-                                loop, found, address -> bootstrap.connect(address, url.getPort()), connection)
-                        .start());
+                _ -> onSuccess(
+                        addresses.resolveAddresses(loop, REFRESH_TIMEOUT_MS),
+                        result,
+                        found -> new ConnectionRace(
+                                        loop, found, address -> bootstrap.connect(address, url.getPort()), connection)
+                                .start()));
         onSuccess(connection, result, channel -> {
             result.addListener(_ -> {
                 if (result.isCancelled()) {
@@ -65,9 +74,14 @@ final class NodeDialer {
                 }
             });
             if (SiteAccess.isEncrypted(url)) {
-                SslHandler tls = new SslHandler(createEngine(offersHttp2), handshakeExecutor);
+                SiteAuthority verifier = Objects.requireNonNull(authority);
+                SSLContext context = verifier.getContext();
+                SslHandler tls = new SslHandler(createEngine(context, offersHttp2), handshakeExecutor);
                 channel.pipeline().addFirst(tls);
-                onSuccess(tls.handshakeFuture(), result, result::trySuccess);
+                onSuccess(tls.handshakeFuture(), result, _ -> {
+                    verifier.watchChannel(channel, tls.engine().getSession(), context);
+                    result.trySuccess(channel);
+                });
             } else {
                 result.trySuccess(channel);
             }
@@ -96,8 +110,8 @@ final class NodeDialer {
         });
     }
 
-    private SSLEngine createEngine(boolean offersHttp2) {
-        SSLEngine engine = Objects.requireNonNull(sslContext).createSSLEngine(url.getHost(), url.getPort());
+    private SSLEngine createEngine(SSLContext context, boolean offersHttp2) {
+        SSLEngine engine = context.createSSLEngine(url.getHost(), url.getPort());
         engine.setUseClientMode(true);
         if (offersHttp2) {
             SSLParameters parameters = engine.getSSLParameters();

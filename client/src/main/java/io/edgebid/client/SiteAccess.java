@@ -1,7 +1,10 @@
 package io.edgebid.client;
 
 import io.edgebid.api.Hosts;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site whose certificates the nodes must present; required for {@code https}
  * @param authorityPem the whole content of the city's authority file, which also lists revocations; required for {@code https}
+ * @param authorityFile where a {@link SiteClient} reads later versions of {@code authorityPem}; null to keep that one
  */
 public record SiteAccess(
         @Nullable String site,
         List<URI> nodeUrls,
         String token,
-        @Nullable String authorityPem) {
+        @Nullable String authorityPem,
+        @Nullable Path authorityFile) {
     public SiteAccess {
         nodeUrls = List.copyOf(nodeUrls);
         if (nodeUrls.isEmpty()) {
@@ -34,11 +39,22 @@ public record SiteAccess(
         }
     }
 
+    /** A client with this access sees no later revocation. A long-running one needs {@link #withAuthorityFile}. */
+    public SiteAccess(@Nullable String site, List<URI> nodeUrls, String token, @Nullable String authorityPem) {
+        this(site, nodeUrls, token, authorityPem, null);
+    }
+
+    /** Returns an access whose client follows {@code authorityFile}, and so leaves a node once that revokes it. */
+    public static SiteAccess withAuthorityFile(
+            @Nullable String site, List<URI> nodeUrls, String token, Path authorityFile) throws IOException {
+        return new SiteAccess(site, nodeUrls, token, Files.readString(authorityFile), authorityFile);
+    }
+
     /** Returns a context that accepts only this site's nodes, or null if no URL is {@code https}. */
     public @Nullable SSLContext createSslContext() {
         return site == null || authorityPem == null || nodeUrls.stream().noneMatch(SiteAccess::isEncrypted)
                 ? null
-                : SiteTrustManager.createContext(site, authorityPem);
+                : SiteTrustManager.parse(site, authorityPem).createContext();
     }
 
     /** Omits the token. */

@@ -7,7 +7,6 @@ import io.netty.util.concurrent.Future;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
 
 /** The connections to one site's nodes, and what is known about each node. Confined to one event loop. */
 final class SiteConnections implements FailureDetector.Environment {
@@ -27,13 +26,15 @@ final class SiteConnections implements FailureDetector.Environment {
         selector = new NodeSelector(nodeCount, System.nanoTime());
         detector = new FailureDetector(nodeCount, selector, this);
         throttle = new RequestThrottle(this);
-        SSLContext sslContext = access.createSslContext();
+        SiteAuthority authority = access.nodeUrls().stream().anyMatch(SiteAccess::isEncrypted)
+                ? new SiteAuthority(access, transport.getHandshakeExecutor())
+                : null;
         nodes = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new NodeConnections(
                         transport,
                         loop,
                         access.nodeUrls().get(index),
-                        sslContext,
+                        authority,
                         new Http2Session.Observer(() -> detector.recordActivity(index), detector::recordRoundTrip)))
                 .toList();
     }

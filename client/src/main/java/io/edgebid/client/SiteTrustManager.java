@@ -20,7 +20,7 @@ import javax.net.ssl.X509TrustManager;
 
 /** Accepts a server only if the city's authority certified it as a node of {@code site}, and has not revoked that. */
 record SiteTrustManager(String site, X509TrustManager authority, Revocations revocations) implements X509TrustManager {
-    static SSLContext createContext(String site, String authorityPem) {
+    static SiteTrustManager parse(String site, String authorityPem) {
         try {
             KeyStore store = KeyStore.getInstance("JKS");
             store.load(null, null);
@@ -33,13 +33,20 @@ record SiteTrustManager(String site, X509TrustManager authority, Revocations rev
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(store);
-            TrustManager manager = new SiteTrustManager(
+            return new SiteTrustManager(
                     site, (X509TrustManager) factory.getTrustManagers()[0], Revocations.parse(authorityPem));
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(null, new TrustManager[] {manager}, null);
-            return context;
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalArgumentException("the authority must be a PEM certificate: " + e.getMessage(), e);
+        }
+    }
+
+    SSLContext createContext() {
+        try {
+            SSLContext context = SSLContext.getInstance("TLSv1.3");
+            context.init(null, new TrustManager[] {this}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("this JVM does not support TLS 1.3", e);
         }
     }
 

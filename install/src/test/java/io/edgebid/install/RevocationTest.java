@@ -1,26 +1,41 @@
 package io.edgebid.install;
 
 import static io.edgebid.install.InventoryTest.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgebid.api.EventFilter;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.EventSubscription;
 import io.edgebid.client.SiteAccess;
+import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.install.RotatingSecret.Stage;
 import io.edgebid.node.tls.PeerTls;
+import io.edgebid.node.transport.NettyEventLoop;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Presents a machine's certificate, in memory, to a client and to another site's node that have the latest files. */
@@ -76,6 +91,46 @@ class RevocationTest {
 
         assertAccepted(true, added);
         assertThat(city.readState().formatAuthorities()).contains("edgebid://node/a/* 1");
+    }
+
+    @Test
+    @Timeout(60)
+    void runningClientLeavesANodeOnceItsFileRevokesIt() throws Exception {
+        PeerTls replaced = loadMachine("a", 2);
+        BlockingQueue<Channel> connections = new LinkedBlockingQueue<>();
+        try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
+                ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
+            Channel listener =
+                    loop.bindListener(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), channel -> {
+                        channel.pipeline().addLast(replaced.createApiHandler(channel.alloc()));
+                        connections.add(channel);
+                    });
+            listener.config().setAutoRead(true);
+            URI url = URI.create("https://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+            SiteClient client = new SiteClient(
+                    transport,
+                    SiteAccess.withAuthorityFile(
+                            "a", List.of(url), "token", city.root().resolve("clients/operator/authority.pem")));
+            try (EventSubscription _ = client.followEvents(null, EventFilter.ALL, _ -> {})) {
+                Channel first = connections.take();
+                first.pipeline().get(SslHandler.class).handshakeFuture().sync();
+                // A body that never ends, and never falls silent.
+                var _ = first.writeAndFlush(Unpooled.copiedBuffer("HTTP/1.1 200 OK\r\n\r\n", UTF_8));
+                var _ = first.eventLoop()
+                        .scheduleWithFixedDelay(
+                                () -> {
+                                    var _ = first.writeAndFlush(Unpooled.copiedBuffer(" ", UTF_8));
+                                },
+                                0,
+                                100,
+                                TimeUnit.MILLISECONDS);
+
+                applyInventory(TEXT, "a.2");
+
+                first.closeFuture().sync();
+                assertThatThrownBy(() -> client.getSite().join()).hasStackTraceContaining("revoked");
+            }
+        }
     }
 
     private void assertAccepted(boolean expected, PeerTls... machines) throws IOException {

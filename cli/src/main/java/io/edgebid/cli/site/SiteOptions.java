@@ -7,7 +7,6 @@ import io.edgebid.client.SiteClient;
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +61,10 @@ public final class SiteOptions {
         if (urls.stream().anyMatch(SiteAccess::isEncrypted) && (site == null || authorityFile == null)) {
             throw new IllegalArgumentException("an https --url needs --site and --authority-file to verify the node");
         }
-        String authorityPem = authorityFile == null ? null : Files.readString(authorityFile);
-        return List.of(new SiteAccess(site, urls, readToken(), authorityPem));
+        return List.of(
+                authorityFile == null
+                        ? new SiteAccess(site, urls, readToken(), null)
+                        : SiteAccess.withAuthorityFile(site, urls, readToken(), authorityFile));
     }
 
     SiteClient createClient(ClientTransport transport) throws IOException {
@@ -89,11 +90,11 @@ public final class SiteOptions {
     }
 
     private static SiteAccess readSite(ClientConfig config, ClientConfig.Site entry) throws IOException {
-        return new SiteAccess(
+        return SiteAccess.withAuthorityFile(
                 entry.id(),
                 entry.apiUrls(),
                 SecretFiles.readSecret(Path.of(entry.tokenFile())),
-                Files.readString(Path.of(config.authorityFile())));
+                Path.of(config.authorityFile()));
     }
 
     /** Returns null if {@code --url} addresses the site. */

@@ -26,6 +26,7 @@ final class CommandProcess {
 
     private final ProcessContext context;
     private final Model model;
+    private final long memoryMib;
     private final Placeholders values;
     private final ProcessOutput output;
     private final ActiveClock clock = new ActiveClock();
@@ -52,9 +53,10 @@ final class CommandProcess {
         void onKilled();
     }
 
-    CommandProcess(ProcessContext context, Model model, Placeholders values, ProcessOutput output) {
+    CommandProcess(ProcessContext context, Model model, long memoryMib, Placeholders values, ProcessOutput output) {
         this.context = context;
         this.model = model;
+        this.memoryMib = memoryMib;
         this.values = values;
         this.output = output;
         this.health = new ProcessHealth(model, values.port(), clock);
@@ -135,7 +137,7 @@ final class CommandProcess {
         Optional<ProcessHandle> init = Optional.empty();
         while (init.isEmpty() && !wrapper.waitFor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
             parent = parent.or(() -> ChildProcesses.findChild(wrapper.toHandle()));
-            init = parent.flatMap(ChildProcesses::findChild);
+            init = parent.filter(Namespaces::isSandboxParent).flatMap(ChildProcesses::findChild);
         }
         if (init.isPresent()) {
             CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
@@ -166,7 +168,7 @@ final class CommandProcess {
         if (!values.devices().isEmpty()) {
             environment.putIfAbsent("EDGEBID_DEVICES", String.join(",", values.devices()));
         }
-        return context.fileSystem().startProcess(creatorPid, command, environment);
+        return context.fileSystem().startProcess(creatorPid, command, environment, memoryMib);
     }
 
     /** Returns once the command has exited or must stop. */

@@ -1,5 +1,7 @@
 package io.edgebid.node.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.api.json.Json;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.node.config.Placeholders;
@@ -36,7 +38,8 @@ final class ModelServer implements CommandProcess.Listener {
                 .formatted(key.model(), key.machine(), key.device().isEmpty() ? "" : ", device " + key.device());
         this.secrets = context.createSecrets(model);
         this.output = new ProcessOutput(secrets, line -> ProcessOutput.writeLog(name, line));
-        this.process = new CommandProcess(context, model, values, output);
+        this.process = new CommandProcess(
+                context, model, requireNonNull(model.server()).weightsMib(), values, output);
     }
 
     /**

@@ -43,7 +43,11 @@ final class Namespaces {
      * It waits for {@link #releaseCommand}.
      */
     static ProcessBuilder createTaskBuilder(
-            long creatorPid, List<String> mountOptions, List<String> command, Map<String, String> environment)
+            long creatorPid,
+            PrivateStorage storage,
+            List<String> mountOptions,
+            List<String> command,
+            Map<String, String> environment)
             throws IOException {
         // Under other names, variables such as LD_PRELOAD do not act on the wrappers. Arguments would show in ps.
         Map<String, String> aliases = new HashMap<>();
@@ -64,6 +68,8 @@ final class Namespaces {
                 List.of(findProgram("nsenter")),
                 separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),
                 List.of("--mount=" + namespaces + "mnt", "--pid=" + namespaces + "pid_for_children", "--"),
+                List.of(findProgram("unshare"), "--mount", "--propagation", "slave", "--"),
+                storage.createWrapper(findProgram("sh"), findProgram("mount"), findProgram("mkdir")),
                 List.of(findProgram("bwrap"), "--die-with-parent", "--unshare-pid", "--as-pid-1", "--unshare-ipc"),
                 separate ? List.of() : TaskUser.listMappingOptions(),
                 mountOptions,
@@ -73,6 +79,12 @@ final class Namespaces {
                 command));
         builder.environment().putAll(aliases);
         return builder;
+    }
+
+    /** Returns whether the wrapper {@code process} has become bubblewrap, whose only child is the sandbox's first process. */
+    static boolean isSandboxParent(ProcessHandle process) {
+        return ChildProcesses.readFile(Path.of("/proc/" + process.pid(), "comm"))
+                .equals("bwrap\n");
     }
 
     /** Lets the sandbox whose standard input is {@code input} run its command. */

@@ -185,7 +185,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     }
 
     private void checkSandbox() throws IOException, InterruptedException {
-        Process process = fileSystem.startProcess(watchdog.armTimer(), List.of("/bin/sh", "-c", ":"), Map.of());
+        Process process = fileSystem.startProcess(watchdog.armTimer(), List.of("/bin/sh", "-c", ":"), Map.of(), 0);
         try {
             Namespaces.releaseCommand(process.getOutputStream());
         } catch (IOException _) {

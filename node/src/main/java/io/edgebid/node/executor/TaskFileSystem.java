@@ -47,6 +47,9 @@ final class TaskFileSystem implements AutoCloseable {
     private final Path configDirectory;
     private final List<Path> nodePaths;
     private final PrivatePaths privatePaths = new PrivatePaths();
+    /** Those of them that are a model's secret_directory. */
+    private final PrivatePaths secretPaths = new PrivatePaths();
+
     private final @Nullable OwnerMapper ownerMapper = TaskUser.isSeparate() ? new OwnerMapper() : null;
     private final List<Path> writablePaths = new ArrayList<>();
     /** Where a task starts and its relative paths begin, unless that is its /tmp. */
@@ -62,7 +65,7 @@ final class TaskFileSystem implements AutoCloseable {
         try {
             addPaths(config);
         } catch (IOException | RuntimeException e) {
-            privatePaths.close();
+            close();
             throw e;
         }
     }
@@ -72,7 +75,7 @@ final class TaskFileSystem implements AutoCloseable {
         new TaskFileSystem(config, configDirectory, nodePaths).close();
         for (Model model : config.models().values()) {
             if (model.secretDirectory() != null) {
-                privatePaths.addPath(resolvePath(model.secretDirectory()));
+                addSecretDirectory(resolvePath(model.secretDirectory()));
             }
         }
     }
@@ -84,7 +87,7 @@ final class TaskFileSystem implements AutoCloseable {
                 Path directory = resolvePath(model.secretDirectory());
                 boolean valid = Files.isDirectory(directory) && !nodeDirectories.contains(directory.toRealPath());
                 checkSetting(valid, "secret_directory must be a directory without the node's own files", directory);
-                privatePaths.addPath(directory);
+                addSecretDirectory(directory);
             }
         }
         if (config.workingDirectory() != null && !ROOT.equals(baseDirectory)) {
@@ -105,6 +108,11 @@ final class TaskFileSystem implements AutoCloseable {
         }
     }
 
+    private void addSecretDirectory(Path directory) {
+        secretPaths.addPath(directory);
+        privatePaths.addPath(directory);
+    }
+
     Path resolvePath(String path) {
         return configDirectory.resolve(path).normalize();
     }
@@ -113,11 +121,14 @@ final class TaskFileSystem implements AutoCloseable {
         return privatePaths.pollReplacedMountPoints();
     }
 
-    /** Blocks. Starts {@code command} in the namespace that the process {@code creatorPid} created. */
-    Process startProcess(long creatorPid, List<String> command, Map<String, String> modelEnvironment)
+    /**
+     * Blocks. Starts {@code command} in the namespace that the process {@code creatorPid} created. {@code memoryMib} limits
+     * its private directories.
+     */
+    Process startProcess(long creatorPid, List<String> command, Map<String, String> modelEnvironment, long memoryMib)
             throws IOException, InterruptedException {
         Map<String, String> environment = addSearchPath(modelEnvironment);
-        MountPlan plan = new MountPlan(privatePaths);
+        MountPlan plan = new MountPlan(privatePaths, secretPaths.listDirectories());
         SortedSet<Path> ownedPaths = addWritablePaths(plan);
         // A task can replace whatever lies in a writable path, and links in /proc lead to the node's own files.
         List<Path> untrusted =
@@ -145,12 +156,19 @@ final class TaskFileSystem implements AutoCloseable {
         if (ownerMapper != null) {
             ownerMapper.mapOwners(creatorPid, ownedPaths);
         }
-        return Namespaces.createTaskBuilder(creatorPid, plan.createOptions(startDirectory), command, environment)
+        Path hiddenDirectory = privatePaths.listDirectories().stream()
+                .filter(Files::isDirectory)
+                .max(Path::compareTo)
+                .orElseThrow(() -> new IOException("the node's data directory is missing"));
+        PrivateStorage storage = new PrivateStorage(hiddenDirectory, memoryMib);
+        List<String> mountOptions = plan.createOptions(startDirectory, storage);
+        return Namespaces.createTaskBuilder(creatorPid, storage, mountOptions, command, environment)
                 .start();
     }
 
     @Override
     public void close() {
+        secretPaths.close();
         privatePaths.close();
     }
 

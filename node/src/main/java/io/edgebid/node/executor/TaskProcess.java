@@ -35,7 +35,12 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
         this.onChanged = onChanged;
         this.secrets = context.createSecrets(launch.model());
         this.output = new ProcessOutput(secrets, line -> ProcessOutput.writeLog(launch.formatName(), line));
-        this.process = new CommandProcess(context, launch.model(), launch.createPlaceholders(), output);
+        this.process = new CommandProcess(
+                context,
+                launch.model(),
+                launch.assignment().getSpec().getMemoryMib(),
+                launch.createPlaceholders(),
+                output);
         this.reports = launch.createReports(context.host(), this);
         this.deadline = new LeaseDeadline(context);
     }

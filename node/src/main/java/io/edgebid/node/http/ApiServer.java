@@ -6,9 +6,11 @@ import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.config.TokenFile.Role;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.transport.HandshakePacer;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
@@ -49,6 +51,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     private final NodeService service;
     private final Limits limits;
     private final Router router;
+    private final HandshakePacer handshakePacer = new HandshakePacer();
     private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
     /** Those of them that occupy memory with TLS state, a request or a response. */
     private final SequencedSet<Channel> bufferingChannels = new LinkedHashSet<>();
@@ -134,6 +137,8 @@ public final class ApiServer extends ChannelInitializer<Channel> {
             tls.setCloseNotifyFlushTimeoutMillis(1);
             channel.pipeline().addLast(tls);
         }
+        // The kernel would otherwise queue megabytes for a client that does not read.
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) ResponseStream.MAX_UNSENT_BYTES);
         ApiConnection connection = new ApiConnection(this, channel, limits);
         if (connectionCount >= limits.maxConnectionCount()) {
             connection.abortConnection(ProblemType.TOO_MANY_CONNECTIONS.createProblem(
@@ -148,7 +153,9 @@ public final class ApiServer extends ChannelInitializer<Channel> {
             unauthenticatedChannels.remove(channel);
             bufferingChannels.remove(channel);
         });
-        if (tlsHandlerFactory != null) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null) {
+            handshakePacer.paceHandshake(channel, tls.handshakeFuture()::isDone);
             limitBuffering(channel);
         }
     }

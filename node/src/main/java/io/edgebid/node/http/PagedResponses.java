@@ -1,5 +1,7 @@
 package io.edgebid.node.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.edgebid.api.ProblemType;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -20,6 +22,14 @@ final class PagedResponses {
     private static final Duration MAX_PAUSE = Duration.ofMillis(250);
     /** Each failure takes the gateway's whole timeout, so this outlasts an election. */
     private static final int MAX_FAILURE_COUNT = 3;
+
+    /**
+     * A client that has stopped reading shows only once its buffers are full, which takes hours for an idle stream. So
+     * while no further response can open, each gets this whitespace before a page, ten times in a read timeout.
+     */
+    private static final byte[] PADDING = " ".repeat(16 << 10).getBytes(US_ASCII);
+
+    private static final int PADDINGS_PER_READ_TIMEOUT = 10;
 
     /** The position in one response. */
     interface Source {
@@ -80,6 +90,7 @@ final class PagedResponses {
         private final Source source;
         private final ResponseStream stream;
         private long pageCount;
+        private long paddingNanos = System.nanoTime();
         private int failureCount;
         private boolean blocked;
 
@@ -97,6 +108,12 @@ final class PagedResponses {
 
         void writePage(byte[] page, long startNanos) {
             pageCount++;
+            if (openCount == MAX_OPEN_COUNT
+                    && page.length > 0
+                    && startNanos - paddingNanos >= readTimeout.toNanos() / PADDINGS_PER_READ_TIMEOUT) {
+                paddingNanos = startNanos;
+                stream.write(PADDING);
+            }
             stream.write(page);
             if (source.hasNextPage()) {
                 long pauseNanos =

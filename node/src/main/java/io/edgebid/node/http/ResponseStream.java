@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A response body that is written in parts, on the event loop. A writer bounds memory with {@link #isWritable}. */
 public final class ResponseStream {
-    private static final int MAX_UNSENT_BYTES = 64 << 10;
+    static final int MAX_UNSENT_BYTES = 64 << 10;
 
     /** The body in one version of HTTP. */
     interface Sink {

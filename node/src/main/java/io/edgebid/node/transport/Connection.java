@@ -74,6 +74,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
         }
     }
 
+    boolean isAuthenticated() {
+        return authenticatedPeer != null;
+    }
+
     boolean isDialed() {
         return dialedPeer != null;
     }

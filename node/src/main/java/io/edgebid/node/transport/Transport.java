@@ -58,6 +58,7 @@ public final class Transport implements Network {
     private final DialScheduler blobDialScheduler;
     private final AddressCache addressCache;
     private final PortChanges portChanges;
+    private final HandshakePacer handshakePacer = new HandshakePacer();
     private final TlsStream.Buffers buffers = new TlsStream.Buffers();
     private final Map<NodeId, PeerLink> peers = new HashMap<>();
     private final Map<NodeId, PeerLink> blobPeers = new HashMap<>();
@@ -133,6 +134,7 @@ public final class Transport implements Network {
             Connection connection = new Connection(this, channel, tls, null);
             incomingHandshakes.add(connection);
             connection.startHandshake();
+            handshakePacer.paceHandshake(channel, connection::isAuthenticated);
         });
         // One accept per pass of the event loop bounds the handshake work that a frame can wait behind.
         listener.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1));

@@ -4,6 +4,7 @@ import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.SecretFiles;
 import io.edgebid.testing.Prerequisites;
 import java.io.File;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each task runs the script in its parameters, so the script's paths are not part of the configuration. */
 @EnabledOnOs(OS.LINUX)
@@ -163,55 +165,97 @@ class ProcessIsolationTest {
 
     @Test
     void nodeFilesBelowAWritablePathStayHiddenWhenReplaced() throws Exception {
-        writeFiles("node/key", "etc/cameras/key", "etc/app/settings");
-        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
-        model.put("secret_directory", "etc/cameras");
-        Map<String, ?> config = Map.of("models", Map.of("*", model), "working_directory", ".");
-        String readFiles = "cat */key */*/key etc/app/*";
+        writeFiles("node/key");
 
-        try (ProcessWorker worker = new ProcessWorker(directory, config)) {
-            ProcessWorker.Task running = startScript(
-                    worker,
-                    "mv etc moved; mv node moved; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done;"
-                            + " echo written > etc/app/output; " + readFiles);
-            running.waitUntilReady();
-            replaceDirectory("etc/cameras");
-            writeFiles("go");
-            assertThat(running.waitForOutput()).isEqualTo("written etc/app/settings");
-
+        try (ProcessWorker worker = createWorker(Map.of("working_directory", "."), Map.of())) {
             // No mount outlasts the replacement of a direct child, so the task must end.
-            ProcessWorker.Task exposed = startScript(worker, "echo edgebid:ready >&3; sleep 600");
+            ProcessWorker.Task exposed = startScript(worker, "mv node moved; echo edgebid:ready >&3; sleep 600");
             exposed.waitUntilReady();
             replaceDirectory("node");
             exposed.waitUntilEnded();
 
-            assertThat(runScript(worker, readFiles)).isEqualTo("written etc/app/settings");
+            assertThat(runScript(worker, "echo written > output; cat */key output"))
+                    .isEqualTo("written");
         }
     }
 
     @Test
-    void secretDirectoryStaysHiddenWhenItsLinkIsReplaced() throws Exception {
-        writeFiles("node/key", "shared/vault/first/key");
-        createLink("cameras", directory + "/shared/vault/first");
+    @ExpectedToFail(
+            value = "A shared path takes new files, so it shows a new directory",
+            withExceptions = AssertionError.class)
+    void secretDirectoryIsHiddenBeforeItsLinkLeadsIntoASharedPath() throws Exception {
+        writeFiles("cameras/key", "shared/input");
+        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
+        model.put("secret_directory", "cameras");
+
+        try (ProcessWorker worker =
+                new ProcessWorker(directory, Map.of("models", Map.of("*", model), "working_directory", "shared"))) {
+            writeFiles("shared/next-secrets/key");
+
+            assertThat(runScript(worker, "cat shared/*/key")).isEmpty();
+        }
+    }
+
+    @Test
+    void secretDirectoryInAWritablePathIsNeverVisibleWhenReplaced() throws Exception {
+        writeFiles("shared/vault/key", "shared/etc/cameras/key", "shared/etc/app/settings", "shared/first/key");
+        createLink("cameras", directory + "/shared/first");
+        Map<String, Object> models = new HashMap<>();
+        for (String secrets : List.of("cameras", "shared/vault", "shared/etc/cameras")) {
+            Map<String, Object> model = new HashMap<>(createModel(Map.of()));
+            model.put("secret_directory", secrets);
+            models.put(models.isEmpty() ? "*" : "model-" + models.size(), model);
+        }
+        String readFiles = "cat shared/*/key shared/*/*/key shared/etc/app/*";
+
+        try (ProcessWorker worker =
+                new ProcessWorker(directory, Map.of("models", models, "working_directory", "shared"))) {
+            ProcessWorker.Task running = startScript(
+                    worker,
+                    "mv shared/etc shared/moved; echo edgebid:ready >&3; until [ -e shared/etc/app/go ]; do sleep 0.02; done;"
+                            + " echo written > shared/etc/app/output; %1$s; sleep 2; %1$s".formatted(readFiles));
+            running.waitUntilReady();
+            replaceDirectory("shared/vault");
+            replaceDirectory("shared/etc/cameras");
+            relinkSecrets("shared/second");
+            Files.createFile(directory.resolve("shared/etc/app/go"));
+
+            String expected = "written shared/etc/app/settings";
+            assertThat(running.waitForOutput()).isEqualTo(expected + " " + expected);
+            assertThat(runScript(worker, readFiles)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void taskEndsWhenASecretDirectoryIsLinkedIntoItsSharedPath() throws Exception {
+        writeFiles("first/key", "shared/input");
+        createLink("cameras", directory + "/first");
         Map<String, Object> model = new HashMap<>(createModel(Map.of()));
         model.put("secret_directory", "cameras");
         Map<String, ?> config = Map.of("models", Map.of("*", model), "working_directory", "shared");
 
         try (ProcessWorker worker = new ProcessWorker(directory, config)) {
-            ProcessWorker.Task covered = startScript(
-                    worker,
-                    "cd shared; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done; sleep 2; echo vault/*");
-            covered.waitUntilReady();
-            relinkSecrets("shared/vault/second");
-            writeFiles("shared/go");
-            assertThat(covered.waitForOutput()).isEqualTo("vault/first");
-
             ProcessWorker.Task exposed = startScript(worker, "echo edgebid:ready >&3; sleep 600");
             exposed.waitUntilReady();
-            relinkSecrets("shared/third");
+            relinkSecrets("shared/second");
             exposed.waitUntilEnded();
 
-            assertThat(runScript(worker, "cat shared/*/key shared/*/*/key")).isEmpty();
+            assertThat(runScript(worker, "cat shared/*/key")).isEmpty();
+        }
+    }
+
+    @Test
+    void privateDirectoriesTogetherHoldAtMostTheDeclaredMemory() throws Exception {
+        String script =
+                "for path in /tmp /var/tmp /dev/shm $HOME; do head -c 30M /dev/zero > $path/data && echo written || echo full; done";
+
+        try (ProcessWorker worker = createWorker(Map.of(), Map.of("HOME", "/home/task"))) {
+            assertThat(runScript(worker, script)).isEqualTo("written written full full");
+
+            Assignment.Builder assignment =
+                    ProcessWorker.createAssignment("model", "echo edgebid:checkpoint $(%s)".formatted(script), 60_000);
+            assignment.getSpecBuilder().setMemoryMib(100);
+            assertThat(worker.startTask(assignment).waitForOutput()).isEqualTo("written written written full");
         }
     }
 
@@ -333,7 +377,9 @@ class ProcessIsolationTest {
 
     public static void main(String[] arguments) throws Exception {
         for (Method method : ProcessIsolationTest.class.getDeclaredMethods()) {
-            if (method.isAnnotationPresent(Test.class) && !method.isAnnotationPresent(Tag.class)) {
+            if (method.isAnnotationPresent(Test.class)
+                    && !method.isAnnotationPresent(Tag.class)
+                    && !method.isAnnotationPresent(ExpectedToFail.class)) {
                 ProcessIsolationTest test = new ProcessIsolationTest();
                 test.directory = Files.createDirectory(Path.of(arguments[0], method.getName()));
                 method.invoke(test);

@@ -217,6 +217,34 @@ class EventRoutesTest {
         assertThat(status).isEqualTo(200);
     }
 
+    @Test
+    void idleStreamsThatNobodyReadsGiveWayAtTheLimit() throws Exception {
+        server.replyFactory = _ -> ClientReply.newBuilder().setEvents(EventPage.getDefaultInstance());
+        List<TestConnection> unread = new ArrayList<>();
+        try (TestConnection reader = openStream("")) {
+            while (unread.size() < PagedResponses.MAX_OPEN_COUNT - 1) {
+                unread.add(openStream(""));
+            }
+
+            // Each heartbeat has under 200 bytes, so these alone fill no buffer.
+            int status = 503;
+            for (int heartbeatCount = 0; heartbeatCount < 500 && status == 503; heartbeatCount++) {
+                String line = reader.readChunk();
+                line += line.isBlank() ? reader.readChunk() : "";
+                assertThat(Json.parse(line.getBytes(UTF_8), TaskEvent.class, "line")
+                                .type())
+                        .isEqualTo(EventType.HEARTBEAT);
+                status = requestStreamStatus();
+            }
+
+            assertThat(status).isEqualTo(200);
+        } finally {
+            for (TestConnection stream : unread) {
+                stream.close();
+            }
+        }
+    }
+
     private int requestStreamStatus() throws IOException {
         try (TestConnection connection = server.openConnection()) {
             return connection
