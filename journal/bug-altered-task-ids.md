@@ -23,4 +23,4 @@ An argument with U+FFFD is a usage error. The node splits a target into bytes, d
 
 ## Cost
 
-One more process for each command. A task whose stored id has U+FFFD can be cancelled only through the API, with `%EF%BF%BD`, or by `apply --prune`.
+One more process for each command. At first [a valid U+FFFD was rejected too](bug-valid-input-rejected.md).

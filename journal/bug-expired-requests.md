@@ -16,7 +16,7 @@ The gateway cut every age to 1.6 s, so that an overdue retry can fetch its store
 The gateway marks an age above any that a client can state as past the timeout, and the leader counts a forwarded request from its arrival in the socket. Past 2 s, a request gets only its stored
 answer. Without one, a cancel, drain or site removal gets 503, and a move or update is refused before it replaces anything.
 
-A request that the network delays between two nodes of a site still looks new, as does an earlier one of several in one socket.
+An earlier request of several in one socket still looks new. [Delays within a site](bug-delayed-requests.md) were fixed later.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A restart keeps an ended task's id in use (open)
+# A restart kept an ended task's id in use
 
 Found by a model that read the ledger's code, and reproduced by another.
 
@@ -8,14 +8,24 @@ After a rolling restart at second 300, a submission of an id that had ended 11 m
 
 ## Cause
 
-A snapshot's row ages count up to its last record. The time from then until a replica installs it is lost, so rows stay up to twice as long.
+A snapshot's row ages count up to its last record. The time from then until a replica installed it was lost, so rows stayed up to twice as long.
+The entries that a restarted site had recovered were dated anew by each node that joined later.
 
-## Considered, not built
+## Fix
 
-The first entry after a snapshot has an age, from which a replica could date the snapshot. But a paused sender dates entries too late, and a sender of 0.4.0
-counts ages up to its own start. Either would make rows look older than they are, and a key that expires early is executed twice.
-A safe fix sends the snapshot's age with it, which changes the replication protocol. Today's error only keeps answers longer.
+Each chunk of a snapshot is sent with the time since the snapshot was taken, and the replica dates the snapshot's rows and recovered entries from then. A delay or a sender of 0.4.0 only makes rows look younger.
+
+Rejected: dating the snapshot by the first entry after it. A paused sender dates entries too late, so rows could look older than they are, and a key that expires early is executed twice.
+
+## What stays open
+
+If all voters restart at once, the age of each row on their disks is unknown, so its 10 minutes start again, less its age in the last snapshot. No monotonic clock spans that restart, and a wall clock
+that was set forward would expire keys early. A periodic record of the elapsed time would save all but the downtime, at the price of commits at an idle site; it was not built.
 
 ## Test
 
-`SnapshotRetentionTest`, which is expected to fail.
+`SnapshotRetentionTest`. Its case with a restart of the site is expected to fail.
+
+## Cost
+
+A few bytes in each snapshot chunk.

@@ -122,15 +122,14 @@ public final class Main {
                         (exception, command, _) -> ErrorReporter.reportFailure(exception, command));
     }
 
-    /** The JVM replaces each undecodable byte of an argument with U+FFFD, so two ids could become one. */
     private static int executeCommand(CommandLine.ParseResult parsed) {
         List<String> arguments = parsed.originalArgs();
         for (int index = 0; index < arguments.size(); index++) {
-            if (arguments.get(index).contains("\uFFFD")) {
+            if (ArgumentEncoding.isAltered(arguments, index)) {
                 throw new CommandLine.ParameterException(
                         parsed.asCommandLineList().getLast(),
                         "argument %d is not valid %s, the encoding of the locale"
-                                .formatted(index + 1, System.getProperty("native.encoding")));
+                                .formatted(index + 1, ArgumentEncoding.CHARSET_NAME));
             }
         }
         return new CommandLine.RunLast().execute(parsed);

@@ -71,16 +71,20 @@ public final class VersionedFiles {
                         token == JsonToken.VALUE_NULL && keyFilter.test(key) ? NonNullDeserializer.MESSAGE : null);
     }
 
-    /** Rejects a decimal such as 3.600, in a file whose numbers people may type with a point between thousands. */
+    /**
+     * Rejects a decimal such as 3.600, in a file whose numbers people may type with a point between thousands. A fraction
+     * needs no final 0, so 12.345 is one, as every JSON and YAML writer prints it.
+     */
     public static void rejectThousandsPoints(Path file) {
         checkTokens(
                 file,
                 (_, token, text) -> token == JsonToken.VALUE_NUMBER_FLOAT
+                                && text.endsWith("0")
                                 && WholeNumberDeserializer.THOUSANDS_PATTERN
                                         .matcher(text)
                                         .matches()
-                        ? "%1$s is ambiguous: write %2$s, or %1$s0 for a fraction"
-                                .formatted(text, text.replace(".", ""))
+                        ? "%s is ambiguous: write %s, or %s for a fraction"
+                                .formatted(text, text.replace(".", ""), Double.valueOf(text))
                         : null);
     }
 

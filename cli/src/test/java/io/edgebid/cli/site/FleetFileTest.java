@@ -72,6 +72,14 @@ class FleetFileTest {
     }
 
     @Test
+    void readsThreeDecimalsWithoutAFinalZeroAsAFraction() throws IOException {
+        TaskSubmission task =
+                readTasks(TEXT + "    duration_s: 12.345\n").get("harbor").get("café");
+
+        assertThat(task.durationS()).isEqualTo(12.345);
+    }
+
+    @Test
     void namesANoBreakSpaceAfterAKey() {
         assertThatThrownBy(() -> readTasks("version:\u00A01\ntasks:\u00A0[]\n")).hasMessageContaining("no-break space");
     }

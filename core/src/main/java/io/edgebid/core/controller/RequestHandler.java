@@ -1,12 +1,13 @@
 package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.origin.Placements;
@@ -14,6 +15,7 @@ import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
@@ -35,7 +37,7 @@ final class RequestHandler {
     /** A site that has been heard from within this time is not accepted as permanently stopped. */
     private static final long REMOVAL_SILENCE = Timing.fromMillis(7000);
 
-    /** Of the limit on stored control answers. Beyond it, a drain's answer omits its blocked tasks. */
+    /** Of the limit on the stored answers of its class. Beyond it, a drain's answer omits its blocked tasks. */
     private static final double BLOCKED_LIST_FRACTION = 0.5;
 
     private final LeaderContext context;
@@ -85,10 +87,7 @@ final class RequestHandler {
                 executeMove(caller, request, request.getRecallTaskId(), MoveCause.MOVE_CAUSE_RECALL, firstSentNanos);
             case DRAIN -> {
                 if (request.getDrain().hasDraining()) {
-                    executeOnce(
-                            caller,
-                            request,
-                            open -> requests.answer(open, limitDrainReply(handleDrain(request.getDrain()))));
+                    executeOnce(caller, request, open -> changeDrain(request.getDrain(), open));
                 } else {
                     answerRead(caller, handleDrain(request.getDrain()));
                 }
@@ -131,27 +130,41 @@ final class RequestHandler {
         OpenRequest open = OpenRequest.newBuilder()
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setFingerprint(computeFingerprint(request))
-                .setRequestClass(RequestClasses.classifyRequest(request))
+                .setRequestClass(classifyStoredRequest(request))
                 .build();
-        if (requests.open(open, caller, isLimitExempt(request))) {
+        if (requests.open(open, caller, isLimitExempt(request, open.getRequestClass()))) {
             operation.accept(open);
         }
         return open;
     }
 
-    /** Such a request succeeds once for each task or machine, which bounds the answers that it stores. */
-    private boolean isLimitExempt(ClientRequest request) {
+    private RequestClass classifyStoredRequest(ClientRequest request) {
+        RequestClass requestClass = RequestClasses.classifyRequest(request);
+        return requestClass == RequestClass.REQUEST_CLASS_MAINTENANCE
+                        && !context.getLedger().hasFormat(Formats.RELEASE_0_5)
+                ? RequestClass.REQUEST_CLASS_CONTROL
+                : requestClass;
+    }
+
+    /** Such a request succeeds once for each task, machine or site, which bounds the answers that it stores. */
+    private boolean isLimitExempt(ClientRequest request, RequestClass requestClass) {
         if (request.hasCancelTaskId()) {
             TaskRecord task = tasks.findById(request.getCancelTaskId());
             return task != null && !TaskTable.hasEnded(task);
         }
+        if (request.hasRemoveSiteId()) {
+            return findRemovalError(request.getRemoveSiteId()) == null
+                    && !components.grantor.isRemoved(request.getRemoveSiteId());
+        }
         DrainRequest drain = request.getDrain();
-        Capacity capacity = context.getLedger().getCapacity();
-        return drain.getDraining()
-                && (drain.hasMachine()
-                        ? RequestValidation.findMachineError(context.getSite(), drain.getMachine()) == null
-                                && !capacity.isDraining(drain.getMachine())
-                        : !capacity.getDrainState().getSite());
+        if (!drain.hasDraining() || findDrainError(drain) != null) {
+            return false;
+        }
+        DrainState state = context.getLedger().getCapacity().getDrainState();
+        boolean draining = drain.hasMachine() ? state.getMachinesList().contains(drain.getMachine()) : state.getSite();
+        // Starts and ends could alternate for ever, so one of the two needs a limit.
+        return drain.getDraining() != draining
+                && (drain.getDraining() || !context.getLedger().getOutcomes().exceedsLimitFraction(requestClass, 2));
     }
 
     private void executeMove(
@@ -239,9 +252,13 @@ final class RequestHandler {
         return ClientReply.newBuilder().setDiffs(diffs).build();
     }
 
-    /** Whether a task needs a process depends on which workers have reported, which must not count as a change. */
+    /** Neither a later default of the site nor which workers have reported must count as a change of the task. */
     private TaskSpec resolveUpdate(TaskRecord task, TaskSpec spec) {
-        return applySiteSettings(SubmitTask.newBuilder().setSpec(spec).build()).getSpec().toBuilder()
+        SubmitTask.Builder update = SubmitTask.newBuilder().setSpec(spec);
+        if (!spec.hasOriginLeaseRequired() && task.hasDefaultOriginLeaseRequired()) {
+            update.getSpecBuilder().setOriginLeaseRequired(task.getDefaultOriginLeaseRequired());
+        }
+        return applySiteSettings(update.build()).getSpec().toBuilder()
                 .setProcessRequired(task.getSpec().getProcessRequired())
                 .build();
     }
@@ -293,9 +310,12 @@ final class RequestHandler {
         components.moves.getMoveRequests().moveTask(task, cause, request, firstSentNanos, cutoverNanos);
     }
 
+    private @Nullable String findDrainError(DrainRequest drain) {
+        return drain.hasMachine() ? RequestValidation.findMachineError(context.getSite(), drain.getMachine()) : null;
+    }
+
     private ClientReply handleDrain(DrainRequest drain) {
-        String error =
-                drain.hasMachine() ? RequestValidation.findMachineError(context.getSite(), drain.getMachine()) : null;
+        String error = findDrainError(drain);
         return error != null
                 ? createInvalidReply(error)
                 : ClientReply.newBuilder()
@@ -304,15 +324,19 @@ final class RequestHandler {
     }
 
     /** The lists of blocked tasks must not fill the room for other answers. A read always has its list. */
-    private ClientReply limitDrainReply(ClientReply reply) {
-        return reply.hasDrain()
-                        && context.getLedger()
-                                .getOutcomes()
-                                .exceedsLimitFraction(RequestClass.REQUEST_CLASS_CONTROL, BLOCKED_LIST_FRACTION)
+    private void changeDrain(DrainRequest drain, OpenRequest request) {
+        ClientReply reply = handleDrain(drain);
+        ClientReply withoutList = reply.hasDrain()
                 ? reply.toBuilder()
                         .setDrain(reply.getDrain().toBuilder().clearBlockedTasks())
                         .build()
                 : reply;
+        if (context.getLedger().getOutcomes().exceedsLimitFraction(request.getRequestClass(), BLOCKED_LIST_FRACTION)) {
+            reply = withoutList;
+        } else if (reply.getSerializedSize() > WorkLimits.CHUNK_BYTES) {
+            requests.storeProvisionalReply(request, withoutList);
+        }
+        requests.answer(request, reply);
     }
 
     private void planShed(int taskCount, OpenRequest request) {
@@ -325,23 +349,29 @@ final class RequestHandler {
     }
 
     private ClientReply removeSite(String siteId) {
+        String error = findRemovalError(siteId);
+        if (error != null) {
+            return createInvalidReply(error);
+        }
+        components.grantor.removeSite(siteId, components.origin);
+        components.host.removeSite(siteId);
+        return views.describeSite();
+    }
+
+    private @Nullable String findRemovalError(String siteId) {
         // A site that was down during the removal still has the tasks of an origin that has since left the directory.
         boolean known = context.getDirectory().containsSite(siteId)
                 || context.getLedger().getReservations().isHosting(siteId)
                 || components.grantor.dependsOn(siteId);
         if (context.isLocal(siteId) || !known) {
-            return createInvalidReply("the site to remove must be another site of this city, got " + siteId);
+            return "the site to remove must be another site of this city, got " + siteId;
         }
         long silenceNanos =
                 context.getObservedAge(components.peers.getPeer(siteId).getReceiptNanos());
-        if (silenceNanos < REMOVAL_SILENCE) {
-            return createInvalidReply(
-                    "site %s must be silent for %.0f ms before its removal, but has been for only %.0f ms"
-                            .formatted(siteId, Timing.toMillis(REMOVAL_SILENCE), Timing.toMillis(silenceNanos)));
-        }
-        components.grantor.removeSite(siteId, components.origin);
-        components.host.removeSite(siteId);
-        return views.describeSite();
+        return silenceNanos >= REMOVAL_SILENCE
+                ? null
+                : "site %s must be silent for %.0f ms before its removal, but has been for only %.0f ms"
+                        .formatted(siteId, Timing.toMillis(REMOVAL_SILENCE), Timing.toMillis(silenceNanos));
     }
 
     private static ClientReply createInvalidReply(String detail) {

@@ -26,7 +26,7 @@ public final class Gateway {
     public static final long TICK_INTERVAL = Timing.fromMillis(25);
 
     /** The greatest age that a client can state, and a request's way from its socket. */
-    private static final long MAX_RETRY_AGE = Timing.REQUEST_TIMEOUT + Timing.TICK_INTERVAL;
+    public static final long MAX_RETRY_AGE = Timing.REQUEST_TIMEOUT + Timing.TICK_INTERVAL;
 
     private static final class Call {
         final long id;

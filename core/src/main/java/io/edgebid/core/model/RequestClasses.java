@@ -19,6 +19,9 @@ public final class RequestClasses {
         if (request.hasShedTaskCount() || IdempotencyKeys.isDerived(request.getIdempotencyKey())) {
             return RequestClass.REQUEST_CLASS_SHED;
         }
+        if (request.getDrain().hasDraining() || request.hasRemoveSiteId()) {
+            return RequestClass.REQUEST_CLASS_MAINTENANCE;
+        }
         return request.hasOffloadTaskId() || request.hasRecallTaskId()
                 ? RequestClass.REQUEST_CLASS_MOVE
                 : RequestClass.REQUEST_CLASS_CONTROL;
@@ -31,7 +34,7 @@ public final class RequestClasses {
             case REQUEST_CLASS_MOVE -> "offloads and recalls";
             case REQUEST_CLASS_SHED -> "sheds";
             case REQUEST_CLASS_MAINTENANCE -> "drains and site removals";
-            case REQUEST_CLASS_CONTROL, UNRECOGNIZED -> "other requests";
+            case REQUEST_CLASS_CONTROL, UNRECOGNIZED -> "cancels";
         };
     }
 }

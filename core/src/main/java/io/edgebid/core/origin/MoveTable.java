@@ -2,6 +2,7 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.origin.MoveState.Done;
@@ -22,6 +23,7 @@ final class MoveTable {
     /** The largest shed fits. */
     private static final int MAX_MOVE_COUNT = 10_000;
 
+    private final LeaderContext context;
     private final CapacityPolicy capacity;
     private final Origin origin;
     private final RequestTable requests;
@@ -35,6 +37,7 @@ final class MoveTable {
             Origin origin,
             RequestTable requests,
             EventRecorder events) {
+        this.context = context;
         this.capacity = capacity;
         this.origin = origin;
         this.requests = requests;
@@ -108,10 +111,11 @@ final class MoveTable {
         }
         // An ended task may have had this id.
         long epoch = Math.max(tasks.getEpochFloor(), task == null ? 0 : task.getEpoch());
-        return TaskRecord.newBuilder()
-                .setSpec(move.spec)
-                .setEpoch(epoch)
-                .setFirstEpoch(epoch + 1)
-                .build();
+        TaskRecord.Builder created =
+                TaskRecord.newBuilder().setSpec(move.spec).setEpoch(epoch).setFirstEpoch(epoch + 1);
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            created.setDefaultOriginLeaseRequired(context.getSite().policy().requiresOriginLease());
+        }
+        return created.build();
     }
 }

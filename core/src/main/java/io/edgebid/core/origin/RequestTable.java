@@ -109,6 +109,11 @@ public final class RequestTable {
         store(request, reply, StoredOutcome.newBuilder().setOpenCancel(cancel));
     }
 
+    /** Stores the key in the current transaction, ahead of an {@link #answer} whose reply may need several. */
+    public void storeProvisionalReply(OpenRequest request, ClientReply reply) {
+        store(request, reply, StoredOutcome.newBuilder());
+    }
+
     public void sendReply(Caller caller, ClientReply reply) {
         context.sendToNode(
                 caller.node(),
@@ -138,7 +143,7 @@ public final class RequestTable {
         String key = request.getIdempotencyKey();
         row.setRequestClass(request.getRequestClass());
         ByteString remaining = reply.toByteString();
-        // Only a shed's plan or a drain's status can be larger, and neither has to commit atomically.
+        // Only a shed's plan, which changes nothing, or a drain's status, which has a provisional reply, can be larger.
         int partCount = 0;
         for (; remaining.size() > WorkLimits.CHUNK_BYTES; remaining = remaining.substring(WorkLimits.CHUNK_BYTES)) {
             context.write(LedgerRecord.newBuilder()

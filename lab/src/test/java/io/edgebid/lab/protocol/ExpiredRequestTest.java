@@ -10,6 +10,8 @@ import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.lab.simulation.CityFixture;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,43 @@ class ExpiredRequestTest extends AbstractUpdateTest {
 
         assertRefused(reply.getAnswer(), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
         assertThat(getTask().getSpec().getModel()).isEqualTo("other");
+    }
+
+    @Test
+    void requestsThatTheNetworkDelaysWithinTheSiteAreNotExecuted() {
+        CityFixture.FrameCapture requests =
+                city.interceptFrames(sent -> sent.frame().hasRequest());
+        for (ClientRequest.Builder request : List.of(
+                ClientRequest.newBuilder().setCancelTaskId(TASK),
+                ClientRequest.newBuilder().setDrain(DrainRequest.newBuilder().setDraining(true)),
+                ClientRequest.newBuilder().setOffloadTaskId(TASK),
+                ClientRequest.newBuilder().setShedTaskCount(1),
+                ClientRequest.newBuilder().setSubmit(SubmitTask.newBuilder().setSpec(createTask("late"))))) {
+            city.getNode(ORIGIN, WORKER).sendRequest(request.build(), _ -> {});
+        }
+        city.advanceMillis(2010);
+
+        requests.deliverFrames();
+        city.advanceMillis(5000);
+
+        assertExecutionSites(TASK, ORIGIN);
+        assertRunningAt(TASK, ORIGIN);
+        assertThat(city.listExecutions("late")).isEmpty();
+        assertThat(city.getSite(ORIGIN).getDrainState().getSite()).isFalse();
+    }
+
+    @Test
+    void requestThatIsDelayedWithinItsTimeoutIsExecuted() {
+        CityFixture.FrameCapture requests =
+                city.interceptFrames(sent -> sent.frame().hasRequest());
+        CompletableFuture<ClientReply> reply = new CompletableFuture<>();
+        city.getNode(ORIGIN, WORKER)
+                .sendRequest(ClientRequest.newBuilder().setCancelTaskId(TASK).build(), reply::complete);
+        city.advanceMillis(1500);
+
+        requests.deliverFrames();
+
+        assertThat(city.awaitReply(reply).hasTask()).isTrue();
     }
 
     private ClientReply sendWithAge(ClientRequest.Builder request, double ageMillis) {

@@ -10,32 +10,68 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of an ended task on a replica that got it from a snapshot. */
 class SnapshotRetentionTest {
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a snapshot's row ages leave out the time since it was taken",
-            withExceptions = AssertionError.class)
-    void idIsFreeAfter10MinutesDespiteARollingRestart() {
-        CityFixture city = CityFixture.builder().addSites("origin").startCity();
+    private final CityFixture city = CityFixture.builder().addSites("origin").startCity();
+
+    @BeforeEach
+    void endTask() {
         city.submitTask("origin", createTask("chat"));
         city.cancelTask("origin", "chat");
+    }
+
+    @Test
+    void idIsFreeAfter10MinutesDespiteARollingRestart() {
         // Each stores an answer, so that the log takes a snapshot.
         IntStream.range(0, 2100)
                 .forEach(_ -> city.awaitReply(
                         city.startRequest("origin", ClientRequest.newBuilder().setCancelTaskId("absent"))));
+
+        assertRetentionAcrossARollingRestart();
+    }
+
+    @Test
+    void rollingRestartDoesNotRenewWhatARestartOfTheSiteRecovered() {
+        restartAllNodes();
+
+        assertRetentionAcrossARollingRestart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: no clock survives a restart of all voters at once",
+            withExceptions = AssertionError.class)
+    void idIsFreeAfter10MinutesDespiteARestartOfTheSite() {
+        city.advanceMillis(300_000);
+        restartAllNodes();
+        city.advanceMillis(345_000);
+
+        assertThat(isIdTaken()).isFalse();
+    }
+
+    private void assertRetentionAcrossARollingRestart() {
         city.advanceMillis(300_000);
         for (SimulatedNode node : city.listNodes("origin")) {
             node.restart(DiskState.INTACT);
             city.advanceMillis(5000);
         }
-        city.advanceMillis(330_000);
+        city.advanceMillis(260_000);
+        assertThat(isIdTaken()).isTrue();
+        city.advanceMillis(70_000);
+        assertThat(isIdTaken()).isFalse();
+    }
 
+    private void restartAllNodes() {
+        city.listNodes("origin").forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(5000);
+    }
+
+    private boolean isIdTaken() {
         ClientReply reply = city.awaitReply(city.startSubmit("origin", createTask("chat")));
-
-        assertThat(reply.getError().getCode()).isNotEqualTo(ErrorCode.ERROR_CODE_TASK_EXISTS);
+        return reply.getError().getCode() == ErrorCode.ERROR_CODE_TASK_EXISTS;
     }
 }

@@ -16,6 +16,7 @@ import io.edgebid.api.ShedRequest;
 import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
+import io.edgebid.core.gateway.Gateway;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -180,6 +181,12 @@ final class ApiRoutes {
 
     private void recoverSite(ApiRequest request, Responder responder) {
         request.rejectUnparsedInput();
+        if (request.computeAgeNanos() > Gateway.MAX_RETRY_AGE) {
+            responder.sendProblem(
+                    ProblemType.UNAVAILABLE.createProblem(
+                            "the request has waited at this node for more than 2 s; check the site's status before trying again"));
+            return;
+        }
         service.forceRecovery(result -> {
             if (result.recovered()) {
                 responder.sendJson(new RecoveryAnswer(result.detail()));

@@ -95,14 +95,20 @@ final class EntryCodec {
     }
 
     static SnapshotChunk createChunk(
-            int term, long index, RaftGroupMembersView members, int chunkIndex, int chunkCount, ByteString bytes) {
+            int term,
+            long index,
+            RaftGroupMembersView members,
+            int chunkIndex,
+            int chunkCount,
+            ByteString bytes,
+            long takenNanos) {
         return MODELS.createSnapshotChunkBuilder()
                 .setTerm(term)
                 .setIndex(index)
                 .setGroupMembersView(members)
                 .setSnapshotChunkIndex(chunkIndex)
                 .setSnapshotChunkCount(chunkCount)
-                .setOperation(SnapshotPart.wrapBytes(bytes))
+                .setOperation(new DatedSnapshotPart(SnapshotPart.wrapBytes(bytes), takenNanos))
                 .build();
     }
 }

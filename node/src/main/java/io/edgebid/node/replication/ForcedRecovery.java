@@ -2,6 +2,7 @@ package io.edgebid.node.replication;
 
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.PeerStatus;
+import io.edgebid.node.proto.ReplicationMessage;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import java.util.function.Consumer;
 
@@ -17,6 +18,7 @@ final class ForcedRecovery {
     private final StatusTable peers;
     private final GroupRecovery recovery;
     private final Consumer<RecoveryResult> onResult;
+    private final long deadlineNanos;
     private int pollCount;
     private long lastPollNanos;
     private GroupId oldGroup = GroupId.getDefaultInstance();
@@ -26,6 +28,7 @@ final class ForcedRecovery {
         this.peers = peers;
         this.recovery = recovery;
         this.onResult = onResult;
+        this.deadlineNanos = local.getLoop().nanoTime() + MAX_POLL_COUNT * POLL_PERIOD_NANOS;
     }
 
     void pollSite() {
@@ -40,11 +43,11 @@ final class ForcedRecovery {
                     true, "Started a new group with voters " + local.getVoters() + " from the newest reachable log."));
         } else if (hasOldLeader()) {
             onResult.accept(new RecoveryResult(false, "The site has a quorum and needs no recovery."));
-        } else if (pollCount == MAX_POLL_COUNT) {
+        } else if (local.getLoop().nanoTime() >= deadlineNanos) {
             onResult.accept(new RecoveryResult(
                     false, "No new group has committed within 5 s. Check the site's status before trying again."));
         } else {
-            recovery.permitForcedRecovery();
+            recovery.permitForcedRecovery(local.getLoop().nanoTime());
             sendRequests(PeerStatus.Request.FORCE_RECOVERY);
         }
     }
@@ -61,7 +64,18 @@ final class ForcedRecovery {
     private void sendRequests(PeerStatus.Request request) {
         pollCount++;
         lastPollNanos = local.getLoop().nanoTime();
-        local.getOtherNodes().forEach(node -> local.sendStatus(peers.getEndpoint(node), request));
+        local.getOtherNodes().forEach(node -> sendRequest(node, request));
         local.getLoop().schedule(POLL_PERIOD_NANOS, this::pollSite);
+    }
+
+    /** The echo makes an order expire on its way, or in a paused node's socket. A node without a status ignores orders. */
+    private void sendRequest(int node, PeerStatus.Request request) {
+        PeerStatus.Builder status = local.describeStatus().setRequest(request);
+        peers.findPeer(node)
+                .map(StatusTable.ReceivedStatus::status)
+                .filter(PeerStatus::hasSentNanos)
+                .ifPresent(latest -> status.setEchoNanos(latest.getSentNanos()));
+        local.sendMessage(
+                peers.getEndpoint(node), ReplicationMessage.newBuilder().setStatus(status));
     }
 }

@@ -39,7 +39,7 @@ final class GroupRecovery {
     private long searchStartNanos;
     private long stallStartNanos;
     private long lastWarningNanos;
-    private long forcedUntilNanos;
+    private long forcedUntilNanos = Long.MIN_VALUE;
     /** The incarnation with which this node proposed its fence. The attempt ends with that incarnation. */
     private @Nullable Endpoint proposer;
 
@@ -72,9 +72,10 @@ final class GroupRecovery {
         return searching;
     }
 
-    /** Lets this node recover without the missing nodes for a short time. The operator's node keeps renewing it. */
-    void permitForcedRecovery() {
-        forcedUntilNanos = local.getLoop().nanoTime() + FORCE_LIFETIME_NANOS;
+    /** Lets this node recover without the missing nodes for a short time from {@code orderNanos}. The operator's node keeps renewing it. */
+    void permitForcedRecovery(long orderNanos) {
+        forcedUntilNanos =
+                Math.max(forcedUntilNanos, Math.min(orderNanos, local.getLoop().nanoTime()) + FORCE_LIFETIME_NANOS);
     }
 
     void handleFence(Fence fence) {

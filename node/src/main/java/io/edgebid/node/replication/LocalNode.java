@@ -256,6 +256,7 @@ final class LocalNode {
 
     PeerStatus.Builder describeStatus() {
         PeerStatus.Builder status = PeerStatus.newBuilder()
+                .setSentNanos(loop.nanoTime())
                 .setHasLeader(hasLeader())
                 .setWithdrawn(isWithdrawn())
                 .setPosition(store.getPosition())

@@ -49,6 +49,7 @@ final class MessageValidator {
         switch (packet.getType()) {
             case APPEND_REQUEST -> checkEntries(packet);
             case SNAPSHOT_REQUEST -> {
+                checkCounter("snapshot_age_nanos", packet.getSnapshotAgeNanos());
                 checkRange("chunk_count", packet.getChunkCount(), packet.getChunkIndex() + 1, MAX_CHUNK_COUNT);
                 checkMembership(packet.getMembership(), packet.getLogIndex());
             }

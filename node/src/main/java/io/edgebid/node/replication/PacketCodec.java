@@ -42,7 +42,7 @@ final class PacketCodec {
                         .setLogIndex(response.getExpectedNextIndex())
                         .setQuerySequence(response.getQuerySequenceNumber())
                         .setFlowSequence(response.getFlowControlSequenceNumber());
-            case InstallSnapshotRequest request -> encodeSnapshotRequest(request, packet);
+            case InstallSnapshotRequest request -> encodeSnapshotRequest(request, packet, nowNanos);
             case InstallSnapshotResponse response ->
                 packet.setType(RaftPacket.Type.SNAPSHOT_RESPONSE)
                         .setLogIndex(response.getSnapshotIndex())
@@ -89,11 +89,14 @@ final class PacketCodec {
                 .setFlowSequence(request.getFlowControlSequenceNumber());
     }
 
-    private static RaftPacket.Builder encodeSnapshotRequest(InstallSnapshotRequest request, RaftPacket.Builder packet) {
+    private static RaftPacket.Builder encodeSnapshotRequest(
+            InstallSnapshotRequest request, RaftPacket.Builder packet, long nowNanos) {
         SnapshotChunk chunk = request.getSnapshotChunk();
         if (chunk != null) {
+            DatedSnapshotPart part = (DatedSnapshotPart) chunk.getOperation();
             packet.setChunkIndex(chunk.getSnapshotChunkIndex())
-                    .setChunk(((SnapshotPart) chunk.getOperation()).encodeBytes());
+                    .setChunk(part.encodeBytes())
+                    .setSnapshotAgeNanos(nowNanos - part.takenNanos());
         }
         return packet.setType(RaftPacket.Type.SNAPSHOT_REQUEST)
                 .setLogTerm(request.getSnapshotTerm())
@@ -140,7 +143,7 @@ final class PacketCodec {
                         .setQuerySequenceNumber(packet.getQuerySequence())
                         .setFlowControlSequenceNumber(packet.getFlowSequence())
                         .build();
-            case SNAPSHOT_REQUEST -> decodeSnapshotRequest(sender, packet);
+            case SNAPSHOT_REQUEST -> decodeSnapshotRequest(sender, packet, nowNanos);
             case SNAPSHOT_RESPONSE ->
                 MODELS.createInstallSnapshotResponseBuilder()
                         .setGroupId(group)
@@ -195,17 +198,18 @@ final class PacketCodec {
         };
     }
 
-    static SnapshotChunk decodeChunk(RaftPacket packet) {
+    static SnapshotChunk decodeChunk(RaftPacket packet, long nowNanos) {
         return EntryCodec.createChunk(
                 packet.getLogTerm(),
                 packet.getLogIndex(),
                 EntryCodec.decodeMembership(packet.getMembership()),
                 packet.getChunkIndex(),
                 packet.getChunkCount(),
-                packet.getChunk());
+                packet.getChunk(),
+                nowNanos - packet.getSnapshotAgeNanos());
     }
 
-    private static RaftMessage decodeSnapshotRequest(Endpoint sender, RaftPacket packet) {
+    private static RaftMessage decodeSnapshotRequest(Endpoint sender, RaftPacket packet, long nowNanos) {
         return MODELS.createInstallSnapshotRequestBuilder()
                 .setGroupId(packet.getGroup())
                 .setSender(sender)
@@ -214,7 +218,7 @@ final class PacketCodec {
                 .setSnapshotTerm(packet.getLogTerm())
                 .setSnapshotIndex(packet.getLogIndex())
                 .setTotalSnapshotChunkCount(packet.getChunkCount())
-                .setSnapshotChunk(packet.hasChunk() ? decodeChunk(packet) : null)
+                .setSnapshotChunk(packet.hasChunk() ? decodeChunk(packet, nowNanos) : null)
                 .setSnapshottedMembers(List.of(sender))
                 .setGroupMembersView(EntryCodec.decodeMembership(packet.getMembership()))
                 .setQuerySequenceNumber(packet.getQuerySequence())

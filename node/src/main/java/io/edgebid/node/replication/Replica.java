@@ -37,9 +37,9 @@ public interface Replica {
      * Returns the action that replaces the whole state, or that throws if {@code snapshot} is inapplicable. Callable from any
      * thread, and changes nothing itself. An empty {@code snapshot} is the initial state.
      *
-     * @param receivedNanos when this node received or read it
+     * @param takenNanos on this node's clock; the snapshot was taken then or earlier
      */
-    Runnable decodeSnapshot(ByteString snapshot, long receivedNanos);
+    Runnable decodeSnapshot(ByteString snapshot, long takenNanos);
 
     /** This node leads, and has applied every entry up to and including its own new-term entry. Once per term. */
     void onLeadershipGained();

@@ -66,7 +66,7 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
                 .setGroupMembersView(members)
                 .setSnapshotChunks(IntStream.range(0, chunks.size())
                         .mapToObj(index -> EntryCodec.createChunk(
-                                0, FIRST_INDEX, members, index, chunks.size(), chunks.get(index)))
+                                0, FIRST_INDEX, members, index, chunks.size(), chunks.get(index), nowNanos))
                         .toList())
                 .build();
     }
@@ -140,7 +140,9 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
         // MicroRaft then drops entries from memory, which the file needs until it has the snapshot.
         member.saveLog();
-        member.runIfOpen(() -> replica.takeSnapshot().forEach(chunkConsumer));
+        long takenNanos = local.getLoop().nanoTime();
+        member.runIfOpen(() ->
+                replica.takeSnapshot().forEach(part -> chunkConsumer.accept(new DatedSnapshotPart(part, takenNanos))));
     }
 
     @Override
@@ -150,17 +152,17 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
                 .toList();
         member.runIfOpen(() -> requireNonNullElseGet(
                         local.getSnapshotReceiver().findInstallation(index, bytes),
-                        () -> decodeSnapshot(index, bytes, local.getLoop().nanoTime()))
+                        () -> decodeSnapshot(index, bytes, ((DatedSnapshotPart) chunks.getFirst()).takenNanos()))
                 .run());
     }
 
     /** Has the contract of {@link Replica#decodeSnapshot}. */
-    Runnable decodeSnapshot(long index, List<ByteString> chunks, long receivedNanos) {
+    Runnable decodeSnapshot(long index, List<ByteString> chunks, long takenNanos) {
         ByteString bytes = ByteString.copyFrom(chunks);
         if (index == FIRST_INDEX) {
-            return decodeFirstSnapshot(bytes, receivedNanos);
+            return decodeFirstSnapshot(bytes, takenNanos);
         }
-        Runnable installation = replica.decodeSnapshot(bytes, receivedNanos);
+        Runnable installation = replica.decodeSnapshot(bytes, takenNanos);
         return () -> {
             installation.run();
             recoveredEntries = List.of();
@@ -170,10 +172,10 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     }
 
     /** It is no commit point, since it may not have reached a quorum yet. */
-    private Runnable decodeFirstSnapshot(ByteString bytes, long receivedNanos) {
+    private Runnable decodeFirstSnapshot(ByteString bytes, long takenNanos) {
         try {
             FirstSnapshot snapshot = parseFirstSnapshot(bytes);
-            Runnable installation = replica.decodeSnapshot(snapshot.getState(), receivedNanos);
+            Runnable installation = replica.decodeSnapshot(snapshot.getState(), takenNanos);
             return () -> {
                 installation.run();
                 recoveredEntries = snapshot.getRecoveredEntriesList();

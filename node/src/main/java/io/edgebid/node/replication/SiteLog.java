@@ -199,7 +199,11 @@ public final class SiteLog implements ReplicatedLog {
             peers.recordStatus(sender, status);
             switch (status.getRequest()) {
                 case ACCEPT_FENCE -> recovery.handleFence(status.getFence());
-                case FORCE_RECOVERY -> recovery.permitForcedRecovery();
+                case FORCE_RECOVERY ->
+                    recovery.permitForcedRecovery(
+                            status.hasEchoNanos()
+                                    ? status.getEchoNanos()
+                                    : local.getLoop().nanoTime());
                 case RECORD_FINAL_POSITION -> local.recordFinalPosition(sender, status.getPosition());
                 case REPORT_UNREACHABLE_LEADER -> reachability.handleReport();
                 case TRANSFER_LEADERSHIP -> offerLeadership(sender.node());

@@ -51,7 +51,12 @@ final class SnapshotReceiver {
                     .setGroupMembersView(EntryCodec.decodeMembership(packet.getMembership()))
                     .setSnapshotChunks(chunks)
                     .build();
-            prepareSnapshot(member, snapshot, bytes, delivery);
+            prepareSnapshot(
+                    member,
+                    snapshot,
+                    bytes,
+                    ((DatedSnapshotPart) chunks.getFirst().getOperation()).takenNanos(),
+                    delivery);
         }
     }
 
@@ -64,12 +69,11 @@ final class SnapshotReceiver {
     }
 
     private void prepareSnapshot(
-            RaftMember member, SnapshotEntry snapshot, List<ByteString> chunks, Runnable delivery) {
+            RaftMember member, SnapshotEntry snapshot, List<ByteString> chunks, long takenNanos, Runnable delivery) {
         record Result(Runnable installation, SnapshotFile file) {}
 
         preparing = true;
         long index = snapshot.getIndex();
-        long receivedNanos = local.getLoop().nanoTime();
         List<LogFileRecord> records =
                 LogRewrite.streamSnapshotRecords(member.getGroup(), snapshot).toList();
         LogStore store = local.getStore();
@@ -77,7 +81,7 @@ final class SnapshotReceiver {
         local.getLoop()
                 .executeInBackground(
                         () -> new Result(
-                                member.getStateMachine().decodeSnapshot(index, chunks, receivedNanos),
+                                member.getStateMachine().decodeSnapshot(index, chunks, takenNanos),
                                 store.writeSnapshotFile(records)),
                         result -> {
                             preparing = false;
@@ -99,7 +103,7 @@ final class SnapshotReceiver {
     }
 
     /** Returns all chunks in order if {@code packet} has the only one that {@code collector} lacks, and otherwise none. */
-    private static List<SnapshotChunk> completeChunks(@Nullable SnapshotChunkCollector collector, RaftPacket packet) {
+    private List<SnapshotChunk> completeChunks(@Nullable SnapshotChunkCollector collector, RaftPacket packet) {
         if (collector == null
                 || !packet.hasChunk()
                 || collector.getSnapshotIndex() != packet.getLogIndex()
@@ -110,7 +114,7 @@ final class SnapshotReceiver {
             return List.of();
         }
         List<SnapshotChunk> chunks = new ArrayList<>(collector.getChunks());
-        chunks.add(PacketCodec.decodeChunk(packet));
+        chunks.add(PacketCodec.decodeChunk(packet, local.getLoop().nanoTime()));
         chunks.sort(Comparator.comparingInt(SnapshotChunk::getSnapshotChunkIndex));
         return chunks;
     }

@@ -1,5 +1,6 @@
 package io.edgebid.node.runtime;
 
+import io.edgebid.core.gateway.LeaderClock;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderNotice;
@@ -16,6 +17,7 @@ final class LeaderTracker {
 
     private final Network network;
     private final Runnable onLeaderChanged;
+    private final LeaderClock clock = new LeaderClock();
     private @Nullable NodeId leader;
     private LeaderNotice latestNotice = LeaderNotice.getDefaultInstance();
     private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
@@ -31,6 +33,10 @@ final class LeaderTracker {
     @Nullable
     NodeId getLeader() {
         return leader;
+    }
+
+    LeaderClock getClock() {
+        return clock;
     }
 
     boolean isLeaderReady() {
@@ -52,13 +58,14 @@ final class LeaderTracker {
     }
 
     /** {@code voter} says whether this node is one. */
-    void handleNotice(NodeId sender, LeaderNotice notice, boolean voter, long nowNanos) {
+    void handleNotice(NodeId sender, LeaderNotice notice, boolean voter, long arrivalNanos, long nowNanos) {
         if (notice.getTerm() < latestNotice.getTerm() && nowNanos - noticeNanos < NOTICE_RETENTION) {
             return;
         }
         boolean leaderChanged = notice.getTerm() != latestNotice.getTerm();
         noticeNanos = nowNanos;
         latestNotice = notice;
+        clock.recordNotice(notice, arrivalNanos);
         if (notice.getWorkerStopping()) {
             workerStoppingNanos = nowNanos;
         }

@@ -46,6 +46,8 @@ final class LedgerReplica implements Replica {
     private int deferredBytes;
     private boolean leading;
     private Ledger ledger;
+    /** When the installed snapshot was taken. Entries from a disk come with it, so they are no younger. */
+    private long snapshotNanos;
     /** Why {@link #ledger} is undefined until the next snapshot. It is thrown at the log's next call. */
     private @Nullable InapplicableDataException failure;
 
@@ -55,7 +57,8 @@ final class LedgerReplica implements Replica {
         this.observer = observer;
         this.onGained = onGained;
         this.onLost = onLost;
-        this.ledger = restoreLedger(Ledger.EMPTY, loop.nanoTime());
+        this.snapshotNanos = loop.nanoTime();
+        this.ledger = restoreLedger(Ledger.EMPTY, snapshotNanos);
     }
 
     Ledger getLedger() {
@@ -140,7 +143,7 @@ final class LedgerReplica implements Replica {
             if (appendedNanos.isPresent()) {
                 ledger.apply(record, appendedNanos.getAsLong());
             } else {
-                ledger.applyRecovered(record, loop.nanoTime());
+                ledger.applyRecovered(record, snapshotNanos);
             }
         }
     }
@@ -156,13 +159,14 @@ final class LedgerReplica implements Replica {
     }
 
     @Override
-    public Runnable decodeSnapshot(ByteString snapshot, long receivedNanos) {
+    public Runnable decodeSnapshot(ByteString snapshot, long takenNanos) {
         try {
             Ledger restored = restoreLedger(
-                    snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot), receivedNanos);
+                    snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot), takenNanos);
             return () -> {
                 applyDeferredEntries();
                 ledger = restored;
+                snapshotNanos = takenNanos;
                 failure = null;
             };
         } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package io.edgebid.node.runtime;
 
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.gateway.Gateway;
+import io.edgebid.core.gateway.LeaderClock;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.leader.SchedulingDelay;
@@ -49,6 +50,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final Platform platform;
     private final EventLoop loop;
     private final NodeObserver observer;
+    private final long incarnation;
     private final LedgerReplica replica;
     private final ReplicatedLog log;
     private final BlobService blobs;
@@ -77,7 +79,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.directory = settings.directory();
         this.leaders = new LeaderTracker(platform.network(), this::handleLeaderChange);
         Site site = getOwnSite();
-        long incarnation = platform.random().nextLong();
+        this.incarnation = platform.random().nextLong();
         this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
         this.executionFile = new ExecutionFile(loop, platform.disk());
         this.worker = new Worker(
@@ -91,7 +93,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.fallbackLease = new FallbackLease(
                 settings.id().index(), incarnation, loop.nanoTime(), worker, this::sendCommitteeMessage);
         this.gateway = new Gateway(
-                incarnation, request -> sendToLeader(Frame.newBuilder().setRequest(request)));
+                incarnation,
+                request -> sendToLeader(
+                        Frame.newBuilder().setRequest(leaders.getClock().dateRequest(request, loop.nanoTime()))));
         this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
@@ -170,8 +174,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private static boolean startsPlacement(Frame frame) {
         if (frame.hasRequest()) {
-            return RequestClasses.classifyRequest(frame.getRequest().getRequest())
-                    != RequestClass.REQUEST_CLASS_CONTROL;
+            RequestClass requestClass =
+                    RequestClasses.classifyRequest(frame.getRequest().getRequest());
+            return requestClass != RequestClass.REQUEST_CLASS_CONTROL
+                    && requestClass != RequestClass.REQUEST_CLASS_MAINTENANCE;
         }
         for (SiteMessage message : frame.getEnvelope().getMessagesList()) {
             if (message.hasAnnouncement()) {
@@ -203,14 +209,17 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     }
                 });
             case REQUEST ->
-                deliverIfLeading(controller ->
-                        controller.handleRequest(sender.index(), frame.getRequest(), Math.min(arrivalNanos, nowNanos)));
+                LeaderClock.findSentNanos(frame.getRequest(), incarnation, Math.min(arrivalNanos, nowNanos))
+                        .ifPresent(sentNanos -> deliverIfLeading(
+                                controller -> controller.handleRequest(sender.index(), frame.getRequest(), sentNanos)));
             case WORKER_REPORT ->
                 deliverIfLeading(
                         controller -> controller.handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos));
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
             case REPLY -> gateway.handleReply(frame.getReply(), nowNanos);
-            case LEADER_NOTICE -> leaders.handleNotice(sender, frame.getLeaderNotice(), log.isVoter(), nowNanos);
+            case LEADER_NOTICE ->
+                leaders.handleNotice(
+                        sender, frame.getLeaderNotice(), log.isVoter(), Math.min(arrivalNanos, nowNanos), nowNanos);
             case BLOB_TRANSFER -> blobs.handleTransfer(sender, frame.getBlobTransfer());
             case BLOB_COMMAND -> blobs.handleCommand(sender, frame.getBlobCommand());
             case BLOB_REPORT ->
@@ -313,8 +322,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     platform.wallClock()::millis);
             controller.setUnlistedMembers(unlistedMembers);
             uplink.recordDirectEnvelope();
-            leadership =
-                    new LeaderRuntime(context, controller, log, replica, loop, this::send, observer, this::abandonTerm);
+            leadership = new LeaderRuntime(
+                    context, controller, log, replica, loop, this::sendAsLeader, observer, this::abandonTerm);
         }
     }
 
@@ -406,6 +415,20 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         NodeId leader = leaders.getLeader();
         if (leader != null) {
             send(leader, frame.build());
+        }
+    }
+
+    /** Dates a notice as it leaves, which may be long after the controller wrote it. */
+    private void sendAsLeader(NodeId destination, Frame frame) {
+        if (frame.hasLeaderNotice()) {
+            Frame.Builder dated = frame.toBuilder();
+            dated.getLeaderNoticeBuilder()
+                    .getSentBuilder()
+                    .setIncarnation(incarnation)
+                    .setNanos(loop.nanoTime());
+            send(destination, dated.build());
+        } else {
+            send(destination, frame);
         }
     }
 

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.EventPage;
 import io.edgebid.node.http.Http2TestClient.Stream;
+import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.time.Duration;
 import java.util.List;
@@ -116,6 +117,18 @@ class Http2ApiConnectionTest {
                 .join();
 
         assertThat(server.requests.getLast().getAgeNanos()).isGreaterThan(Timing.fromMillis(380));
+    }
+
+    @Test
+    void doesNotStartARecoveryPastItsTimeout() throws InterruptedException {
+        server.recoveryResult = new RecoveryResult(true, "new group");
+        client.sendRequest(OFFLOAD, "edgebid-sent-ms", "5000").body().join();
+        Thread.sleep(300);
+
+        Stream recovery = client.sendRequest(
+                "POST /v1/site/recover", "edgebid-sent-ms", "5001", "edgebid-request-age-ms", "2000");
+
+        assertThat(recovery.body().join()).contains("has waited at this node");
     }
 
     @ParameterizedTest

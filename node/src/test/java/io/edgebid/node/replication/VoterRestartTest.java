@@ -1,8 +1,12 @@
 package io.edgebid.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.protobuf.ByteString;
 import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.node.proto.PeerStatus;
+import io.edgebid.node.proto.ReplicationMessage;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,5 +247,45 @@ class VoterRestartTest {
         site.runFor(1000);
         assertThat(site.nodes.subList(0, 2)).noneMatch(node -> node.replica.leading);
         assertEntryCount(10);
+    }
+
+    @Test
+    void delayedOrderForcesNoRecovery() {
+        site.nodes.subList(0, 2).forEach(SimulatedNode::crash);
+        List<ByteString> orders = new ArrayList<>();
+        site.messageMutator = message -> {
+            if (parseMessage(message).getStatus().getRequest() != PeerStatus.Request.FORCE_RECOVERY) {
+                return message;
+            }
+            orders.add(message);
+            return ByteString.EMPTY;
+        };
+        site.nodes.get(5).log.forceRecovery(_ -> {});
+        site.runUntil(2000, () -> orders.size() >= 3);
+        site.nodes.get(5).crash();
+        site.runFor(10_000);
+        long leadershipCount = site.leadershipCount;
+
+        orders.forEach(order -> site.nodes.subList(2, 5).forEach(node -> node.log.receive(5, order)));
+        site.runFor(10_000);
+
+        assertThat(site.leadershipCount).isEqualTo(leadershipCount);
+    }
+
+    @Test
+    void nodeThatIsPausedInARecoveryGivesUp() {
+        site.nodes.subList(0, 2).forEach(SimulatedNode::crash);
+        List<RecoveryResult> results = new ArrayList<>();
+        site.nodes.get(2).log.forceRecovery(results::add);
+        site.runFor(300);
+
+        site.nodes.get(2).pause(10_000 * SimulatedSite.MILLISECOND);
+
+        assertNoLeaderIsElected();
+        assertThat(results).extracting(RecoveryResult::recovered).containsExactly(false);
+    }
+
+    private static ReplicationMessage parseMessage(ByteString bytes) {
+        return assertDoesNotThrow(() -> ReplicationMessage.parseFrom(bytes));
     }
 }
