@@ -85,24 +85,33 @@ public final class CheckpointGate {
                 && Placements.matches(task.getPlacement(), site, reported.getAttempt());
         boolean completed = reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
         // A completion waits for its blob only if an update continues from it.
-        boolean stopped = (completed && task != null && current && Placements.continuesAfterCompletion(task, reported))
+        boolean ending = completed
+                && task != null
+                && (current
+                        ? !Placements.continuesAfterCompletion(task, reported)
+                        : Placements.isEndedByLateStatus(task, reported));
+        boolean stopped = (completed && !ending)
                 || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
                 || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
         boolean lacking = lacksBlob(reported.getCheckpoint());
         boolean needed = lacking
                 && context.getLedger().hasFormat(Formats.RELEASE_0_3)
-                && ((current && stopped) || (!completed && origin.getResults().needsState(reported)));
+                && ((current && stopped) || (!ending && origin.getResults().needsState(reported)));
         PlacementStatus status =
                 task != null && current && !stale ? delays.markStatus(task, reported, needed) : reported;
         if (needed) {
             long reportNanos = context.getNowNanos();
             Attempt attempt = status.getAttempt();
+            if (!current) {
+                origin.getStateFetches().recordRequest(site, reported);
+            }
             replicator.storeBlob(
                     new RequestKey(site, "status " + attempt.getId() + " " + attempt.getHoldId(), stopped),
                     status.getCheckpoint().getBlob(),
                     findSource(site),
                     () -> {
                         delays.recordCopy(attempt.getTaskId(), reportNanos);
+                        origin.getStateFetches().recordArrival(reported);
                         moves.handleStatus(site, reported, /* stale= */ true);
                     });
         }
@@ -116,9 +125,6 @@ public final class CheckpointGate {
                             .build(),
                     stale);
         } else {
-            if (lacking) {
-                origin.getResults().recordLostState(status);
-            }
             moves.handleStatus(site, lacking ? Checkpoints.removeBlob(status) : status, stale);
         }
     }
@@ -156,7 +162,13 @@ public final class CheckpointGate {
         if (!lacksBlob(status.getCheckpoint())) {
             supervisor.handleSavedExecution(node, incarnation, status);
             context.endTransaction();
-        } else if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
+            return;
+        }
+        if (status.getCompleted()) {
+            supervisor.handleSavedCompletion(status);
+            context.endTransaction();
+        }
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
             replicator.storeBlob(
                     new RequestKey(context.getSiteId(), "saved " + status.getExecutionId(), /* urgent= */ true),
                     status.getCheckpoint().getBlob(),

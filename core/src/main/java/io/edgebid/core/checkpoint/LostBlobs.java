@@ -60,5 +60,6 @@ public final class LostBlobs {
                     supervisor.dropCheckpoint(reservation, error);
                     context.endTransaction();
                 });
+        supervisor.dropLateStates(blob);
     }
 }

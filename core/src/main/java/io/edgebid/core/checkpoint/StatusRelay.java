@@ -138,18 +138,16 @@ public final class StatusRelay {
                 && !context.getLedger()
                         .viewBlobs()
                         .contains(status.getCheckpoint().getBlob())) {
+            origin.getStateFetches().recordRequest(relayed.getHost(), status);
             fetchBlob(witness, relayed, () -> recordStatus(witness, relayed, status));
         } else {
-            if (status.getCheckpoint().hasBlob()) {
-                // Without its blob, the status no longer shows that it had a state.
-                origin.getResults().recordLostState(status);
-            }
             recordStatus(
                     witness, relayed, origin.getResults().needsState(status) ? status : Checkpoints.removeBlob(status));
         }
     }
 
     private void recordStatus(String witness, RelayedStatus relayed, PlacementStatus status) {
+        origin.getStateFetches().recordArrival(status);
         origin.handleRelayedStatus(relayed.getHost(), status);
         // A deposed leader's record would not commit.
         context.requireLeadership();

@@ -124,7 +124,8 @@ final class Components {
         statusRelay = new StatusRelay(context, peers, blobs, origin);
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
-        planner = new MovePlanner(context, peers, capacity, moves, origin.getDriver(), claimSender);
+        planner = new MovePlanner(
+                context, peers, capacity, moves, origin.getDriver(), origin.getStateFetches(), claimSender);
         evictions = new Evictions(context, peers, planner, supervisor);
         shedder = new Shedder(context, capacity, moves, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, moves, evictions);

@@ -16,6 +16,8 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseGrant;
@@ -173,6 +175,14 @@ public final class ExecutionSupervisor {
                 status, () -> commands.acknowledgeSavedExecution(node, incarnation, status.getExecutionId()));
     }
 
+    /** Takes the completion of a saved execution whose blob is not stored yet, since the task could run again meanwhile. */
+    public void handleSavedCompletion(ExecutionStatus status) {
+        Checkpoint.Builder runningTime =
+                Checkpoint.newBuilder().setElapsedMs(status.getCheckpoint().getElapsedMs());
+        savedExecutions.recordExecution(
+                status.toBuilder().setCheckpoint(runningTime).build(), () -> {});
+    }
+
     /** Takes a status that has waited for its blob. */
     public void handleStoredStatus(ExecutionStatus status, boolean running) {
         Reservation reservation = reservations.findByExecutionId(status.getExecutionId());
@@ -193,6 +203,11 @@ public final class ExecutionSupervisor {
         } else {
             reportStatus(stored);
         }
+    }
+
+    /** See {@link LateResults#dropBlob}. */
+    public void dropLateStates(BlobReference blob) {
+        lateResults.dropBlob(blob);
     }
 
     public void handleLeaseGrant(String grantor, LeaseGrant grant) {

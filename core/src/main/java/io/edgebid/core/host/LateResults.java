@@ -1,12 +1,13 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LedgerRecord;
@@ -53,7 +54,6 @@ final class LateResults {
                 .setTaskId(assignment.getSpec().getId())
                 .setEpoch(FencingToken.getEpoch(assignment.getFencingToken()))
                 .setCompleted(completed)
-                .setStopped(status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STOPPED)
                 .setCheckpoint(status.getCheckpoint())
                 .build();
         boolean durable = context.getLedger().hasFormat(Formats.RELEASE_0_5);
@@ -61,7 +61,12 @@ final class LateResults {
             // No row would keep the blob.
             result = result.toBuilder().clearCheckpoint().build();
         }
-        boolean first = resultsByExecutionId.put(executionId, result) == null;
+        LateResult previous = resultsByExecutionId.get(executionId);
+        if (previous != null && !Checkpoints.hasState(result.getCheckpoint())) {
+            // A completion is reported both with and without its large state.
+            result = result.toBuilder().setCheckpoint(previous.getCheckpoint()).build();
+        }
+        resultsByExecutionId.put(executionId, result);
         if (!durable) {
             acknowledgementsByExecutionId.put(executionId, acknowledge);
         } else {
@@ -70,7 +75,7 @@ final class LateResults {
             }
             acknowledge.run();
         }
-        if (first) {
+        if (previous == null) {
             sendUntilAcknowledged(executionId);
         }
     }
@@ -93,6 +98,20 @@ final class LateResults {
                 && result.getOrigin().equals(origin)
                 && toAttempt(result).equals(attempt)) {
             removeResult(result);
+        }
+    }
+
+    /** Forgets a state that no longer exists. Its versions remain, from which the origin can tell the loss. */
+    void dropBlob(BlobReference blob) {
+        for (LateResult result : context.getLedger().listLateResults()) {
+            if (result.getCheckpoint().getBlob().equals(blob)) {
+                LateResult changed = result.toBuilder()
+                        .setCheckpoint(result.getCheckpoint().toBuilder().clearBlob())
+                        .build();
+                resultsByExecutionId.put(result.getExecutionId(), changed);
+                context.write(LedgerRecord.newBuilder().setPutLateResult(changed));
+                context.endTransaction();
+            }
         }
     }
 
@@ -119,15 +138,15 @@ final class LateResults {
     }
 
     private void sendResult(LateResult result) {
-        PlacementPhase statePhase = result.getStopped()
-                ? PlacementPhase.PLACEMENT_PHASE_SUSPENDED
-                : PlacementPhase.PLACEMENT_PHASE_RETURNED;
         reporter.sendStatus(
                 result.getOrigin(),
                 PlacementStatus.newBuilder()
                         .setAttempt(toAttempt(result))
                         .setEpoch(result.getEpoch())
-                        .setPhase(result.getCompleted() ? PlacementPhase.PLACEMENT_PHASE_COMPLETED : statePhase)
+                        .setPhase(
+                                result.getCompleted()
+                                        ? PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                                        : PlacementPhase.PLACEMENT_PHASE_RETURNED)
                         .setCheckpoint(result.getCheckpoint())
                         .build());
     }

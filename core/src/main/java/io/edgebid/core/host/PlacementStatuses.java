@@ -43,8 +43,10 @@ final class PlacementStatuses {
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setEndpoint(progress.getEndpoint())
                     .addAllDeviceIds(reservation.getDeviceIdsList())
-                    .setCheckpoint(
-                            progress.getCheckpoint().toBuilder().clearState().clearBlob());
+                    .setCheckpoint(progress.getCheckpoint().toBuilder()
+                            .clearState()
+                            .clearBlob()
+                            .clearVersions());
         }
         PlacementPhase phase = switch (reservation.getState()) {
             case RESERVATION_STATE_CONFIRMED, RESERVATION_STATE_RELEASING -> PlacementPhase.PLACEMENT_PHASE_CONFIRMED;
@@ -59,7 +61,7 @@ final class PlacementStatuses {
         }
         status.setPhase(phase).setCheckpoint(reservation.getCheckpoint());
         if (phase == PlacementPhase.PLACEMENT_PHASE_CONFIRMED) {
-            status.getCheckpointBuilder().clearState().clearBlob();
+            status.getCheckpointBuilder().clearState().clearBlob().clearVersions();
         }
         return status;
     }

@@ -5,7 +5,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -30,10 +30,10 @@ record SavedExecutionRecorder(
         if (reservation != null && latest) {
             storeResult(reservation, status);
         } else if (reservation != null
-                && Checkpoints.isLoss(
-                        status.getCheckpoint(),
-                        status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STOPPED,
-                        reservation.getCheckpoint())) {
+                && reservation.getExecutionId() == 0
+                && Checkpoints.hasNewerLateState(status.getCheckpoint(), reservation.getCheckpoint())) {
+            updater.accept(storeState(reservation, status));
+        } else if (reservation != null && Checkpoints.isLoss(status.getCheckpoint(), reservation.getCheckpoint())) {
             reporter.accept(
                     context.writeReservation(reservation.toBuilder().setCheckpointError(Checkpoints.LATE_STATE_ERROR)));
         }
@@ -51,17 +51,24 @@ record SavedExecutionRecorder(
     }
 
     private void storeResult(Reservation reservation, ExecutionStatus status) {
-        Reservation.Builder changed = reservation.toBuilder();
-        if (status.getCheckpoint().getElapsedMs() > reservation.getCheckpoint().getElapsedMs()) {
-            changed.setCheckpoint(Checkpoints.merge(reservation.getCheckpoint(), status.getCheckpoint()));
-            ExecutionRecorder.copyCheckpointError(status, changed);
-        }
+        Reservation.Builder changed = storeState(reservation, status);
         if (status.getCompleted() && reservation.getExecutionId() == 0) {
             changed.setState(ReservationState.RESERVATION_STATE_COMPLETED);
         } else if (status.getCompleted() && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
             changed.setCompleted(true);
         }
         updater.accept(changed);
+    }
+
+    private static Reservation.Builder storeState(Reservation reservation, ExecutionStatus status) {
+        Reservation.Builder changed = reservation.toBuilder();
+        Checkpoint saved = status.getCheckpoint();
+        Checkpoint stored = reservation.getCheckpoint();
+        if (saved.getElapsedMs() > stored.getElapsedMs() || Checkpoints.hasNewerState(saved, stored)) {
+            changed.setCheckpoint(Checkpoints.raiseElapsed(Checkpoints.merge(stored, saved), stored.getElapsedMs()));
+            ExecutionRecorder.copyCheckpointError(status, changed);
+        }
+        return changed;
     }
 
     /** After a restore, a hold id may name another task. */

@@ -2,7 +2,11 @@ package io.edgebid.core.model;
 
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.StateVersion;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The limits of a checkpoint, and the rules by which a host and an origin replace a stored one. */
 public final class Checkpoints {
@@ -27,6 +31,12 @@ public final class Checkpoints {
     /** A running time is stored this often even without a new state, since only a leader's memory has it in between. */
     private static final long RUNNING_TIME_INTERVAL_MS = 7000;
 
+    /** A late state that is more executions behind than this counts as lost, although it may have been used. */
+    private static final int MAX_VERSION_COUNT = 4;
+
+    private static final Comparator<StateVersion> VERSION_ORDER =
+            Comparator.comparingLong(StateVersion::getFencingToken).thenComparingLong(StateVersion::getElapsedMs);
+
     private Checkpoints() {}
 
     /** Returns whether the state travels apart from its message, which may then arrive seconds late. */
@@ -44,7 +54,46 @@ public final class Checkpoints {
 
     /** Statuses can arrive out of order, and most have no state. */
     public static boolean hasNewerState(Checkpoint reported, Checkpoint stored) {
-        return hasState(reported) && reported.getElapsedMs() > stored.getElapsedMs() && !hasSameState(reported, stored);
+        return hasState(reported)
+                && !hasSameState(reported, stored)
+                && (hasComparableVersions(reported, stored)
+                        ? VERSION_ORDER.compare(getVersion(reported), getVersion(stored)) > 0
+                        : reported.getElapsedMs() > stored.getElapsedMs());
+    }
+
+    /** The same for the state of an execution that has been replaced, whose running time alone proves nothing. */
+    public static boolean hasNewerLateState(Checkpoint late, Checkpoint stored) {
+        return hasComparableVersions(late, stored) && hasNewerState(late, stored);
+    }
+
+    /** A state of release 0.4.0 has no version, and a lost one may be reported again with the same version. */
+    private static boolean hasComparableVersions(Checkpoint reported, Checkpoint stored) {
+        return reported.getVersionsCount() > 0 && hasState(stored) == (stored.getVersionsCount() > 0);
+    }
+
+    /** Returns the version of the checkpoint's state, or the default instance. */
+    public static StateVersion getVersion(Checkpoint checkpoint) {
+        return checkpoint.getVersionsCount() == 0
+                ? StateVersion.getDefaultInstance()
+                : checkpoint.getVersionsList().getLast();
+    }
+
+    /** Returns the versions of a state of an execution that has started from {@code initial}. */
+    public static List<StateVersion> appendVersion(Checkpoint initial, StateVersion version) {
+        return Stream.concat(initial.getVersionsList().stream(), Stream.of(version))
+                .skip(Math.max(0, initial.getVersionsCount() + 1 - MAX_VERSION_COUNT))
+                .toList();
+    }
+
+    /** Marks the state as the one with which its execution has ended in order. */
+    public static Checkpoint markFinal(Checkpoint checkpoint) {
+        return checkpoint.getVersionsCount() == 0
+                ? checkpoint
+                : checkpoint.toBuilder()
+                        .setVersions(
+                                checkpoint.getVersionsCount() - 1,
+                                getVersion(checkpoint).toBuilder().setIsFinal(true))
+                        .build();
     }
 
     public static boolean hasSameState(Checkpoint first, Checkpoint second) {
@@ -53,9 +102,12 @@ public final class Checkpoints {
 
     /** Returns {@code reported}, with the stored state if it has none. */
     public static Checkpoint merge(Checkpoint stored, Checkpoint reported) {
-        return hasState(reported)
-                ? reported
-                : stored.toBuilder().mergeFrom(reported).build();
+        if (hasState(reported)) {
+            return reported;
+        }
+        return reported.getElapsedMs() == 0
+                ? stored
+                : stored.toBuilder().setElapsedMs(reported.getElapsedMs()).build();
     }
 
     public static Checkpoint raiseElapsed(Checkpoint checkpoint, long elapsedMs) {
@@ -73,10 +125,23 @@ public final class Checkpoints {
                 >= RUNNING_TIME_INTERVAL_MS;
     }
 
-    /** Returns whether a task that has restarted without the state {@code late} has lost more than is promised. */
-    public static boolean isLoss(Checkpoint late, boolean plannedStop, Checkpoint stored) {
-        return hasNewerState(late, stored)
-                && (plannedStop || late.getElapsedMs() - stored.getElapsedMs() > MAX_LOSS_MS);
+    /**
+     * Returns whether a task that has continued to {@code stored} without {@code late} has lost more than is promised. The
+     * state of {@code late} may be omitted.
+     */
+    public static boolean isLoss(Checkpoint late, Checkpoint stored) {
+        if (late.getVersionsCount() == 0) {
+            return hasNewerState(late, stored) && late.getElapsedMs() - stored.getElapsedMs() > MAX_LOSS_MS;
+        }
+        StateVersion version = getVersion(late);
+        long continuedMs = stored.getVersionsCount() == 0 && hasState(stored) ? stored.getElapsedMs() : 0;
+        for (StateVersion earlier : stored.getVersionsList()) {
+            if (earlier.getFencingToken() <= version.getFencingToken()) {
+                continuedMs = earlier.getElapsedMs();
+            }
+        }
+        return !(hasState(late) && hasSameState(late, stored))
+                && version.getElapsedMs() - continuedMs > (version.getIsFinal() ? 0 : MAX_LOSS_MS);
     }
 
     public static PlacementStatus removeBlob(PlacementStatus status) {

@@ -44,6 +44,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private final TaskTable tasks;
     private final EventRecorder events;
     private final ResultRecorder results;
+    private final StateFetches stateFetches;
     private final Map<String, PlacementStatus> progressByTaskId = new HashMap<>();
 
     public Origin(
@@ -59,6 +60,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.forwarding = new ForwardingUplink(context);
         this.writer = new TaskWriter(context, requests, events, forwarding);
         this.results = new ResultRecorder(context, writer);
+        this.stateFetches = new StateFetches(context);
         this.preparations = new Preparations(context, leases, hosts, forwarding, writer, events);
         this.driver = new PreparationDriver(context, hosts, preparations);
         this.tasks = context.getLedger().getTasks();
@@ -269,6 +271,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         return results;
     }
 
+    public StateFetches getStateFetches() {
+        return stateFetches;
+    }
+
     Preparations getPreparations() {
         return preparations;
     }
@@ -401,6 +407,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             changed.setCheckpoint(status.getCheckpoint());
         }
         if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
+            ResultRecorder.checkStart(changed, status);
             writer.answerPlaced(changed.clearPreviousSpec(), Start.STARTED);
             if (changed.hasOwedMove() && Placements.completesOwedMove(changed, context.getSiteId())) {
                 changed.clearOwedMove();
@@ -414,7 +421,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (Placements.continuesAfterCompletion(task, status)) {
             // No working version is left to keep.
             takeBack(
-                    task.toBuilder()
+                    ResultRecorder.checkCompletion(task.toBuilder(), status)
                             .setOwedMove(task.getOwedMove().toBuilder().clearPreparationFailed())
                             .build(),
                     status);
@@ -435,22 +442,19 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             return;
         }
         // A host that was cut off may have completed the task before its lease ended.
-        if (task != null
-                && Placements.isCompletion(status)
-                && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch())
-                && !Placements.isOwedNewSpec(task)) {
+        if (task != null && Placements.isEndedByLateStatus(task, status)) {
             end(
                     writer.answerPlaced(task.toBuilder(), Start.FAULT)
                             .setCompletedElsewhere(true)
                             .build(),
                     TaskState.TASK_STATE_COMPLETED);
         }
+        results.recordResults(status);
         // The release also acknowledges a late completion. A deposed leader would not know its successor's attempts.
         context.requireLeadership();
         if (task == null || TaskTable.hasEnded(task) || Placements.isCompletion(status)) {
             context.send(site, Placements.createRelease(status.getAttempt()));
         } else {
-            results.recordResults(status);
             context.send(site, Placements.createActiveRelease(status.getAttempt()));
         }
     }
@@ -492,6 +496,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task.getPlacement().getRunningTimeMs() > task.getCheckpoint().getElapsedMs()) {
             task.getCheckpointBuilder().setElapsedMs(task.getPlacement().getRunningTimeMs());
         }
+        boolean fetching = stateFetches.isFetching(task.getSpec().getId());
+        if (fetching) {
+            preparations.dropWinner(task, AbortCause.ofFailure("the task waits for its last state from a witness"));
+        }
         if (cutOver(task.clearPlacement())) {
             return;
         }
@@ -501,6 +509,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         TaskWriter.markFault(task);
         Placement source = task.getSource();
         if (task.hasSource()
+                && !fetching
                 && !leases.isRevoked(source.getSite())
                 && hosts.acceptsCheckpoint(source.getSite(), task.getCheckpoint())) {
             resume(task.clearSource(), source);

@@ -107,6 +107,13 @@ public final class Placements {
         return status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
     }
 
+    /** Returns whether the status of an earlier placement reports the completion of the task's current version. */
+    public static boolean isEndedByLateStatus(TaskRecord task, PlacementStatus status) {
+        return isCompletion(status)
+                && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch())
+                && !isOwedNewSpec(task);
+    }
+
     /** Returns whether an acknowledged later version continues from the checkpoint of the completion in {@code status}. */
     public static boolean continuesAfterCompletion(TaskRecord task, PlacementStatus status) {
         return !task.hasRequest()

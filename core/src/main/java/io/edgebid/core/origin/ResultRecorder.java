@@ -3,12 +3,13 @@ package io.edgebid.core.origin;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Placement;
-import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.StateVersion;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -24,24 +25,39 @@ public final class ResultRecorder {
         this.tasks = context.getLedger().getTasks();
     }
 
-    /** Returns whether the status has a newer state of the task's latest epoch, whose placement may be gone. */
+    /** Returns whether the status has a newer state from which the task can still continue. Its placement may be gone. */
     public boolean needsState(PlacementStatus status) {
-        TaskRecord task = findLatestTask(status);
-        return task != null && Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
+        TaskRecord task = findLiveTask(status);
+        if (task == null) {
+            return false;
+        }
+        Checkpoint reported = status.getCheckpoint();
+        return status.getEpoch() == task.getEpoch()
+                ? Checkpoints.hasNewerState(reported, task.getCheckpoint())
+                : Checkpoints.hasNewerLateState(reported, task.getCheckpoint()) && !hasRestarted(task, reported);
     }
 
-    /** Stores the state and the progress of the task's latest epoch. */
+    /** Stores the state and the progress, or shows a checkpoint error if the task has lost that state. */
     void recordResults(PlacementStatus status) {
-        TaskRecord task = findLatestTask(status);
+        TaskRecord task = findLiveTask(status);
         if (task == null) {
-            recordLostState(status);
             return;
         }
         TaskRecord.Builder changed = task.toBuilder();
+        boolean placed = task.hasPlacement() && status.getEpoch() == task.getEpoch();
+        // Only the attempt of a late result has no id.
+        boolean late = !placed || status.getAttempt().getId() == 0;
         if (needsState(status)) {
-            changed.setCheckpoint(status.getCheckpoint());
+            changed.setCheckpoint(Checkpoints.raiseElapsed(
+                    status.getCheckpoint(), task.getCheckpoint().getElapsedMs()));
+            if (!task.hasPlacement() && task.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {
+                changed.clearCheckpointError();
+            }
+        } else if (late && Checkpoints.isLoss(status.getCheckpoint(), task.getCheckpoint())) {
+            changed.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
+            markLocalReservation(task);
         }
-        if (task.hasPlacement()) {
+        if (placed) {
             changed.setPlacement(mergeProgress(task.getPlacement(), status, changed.getCheckpoint()));
         }
         if (!changed.build().equals(task)) {
@@ -49,20 +65,34 @@ public final class ResultRecorder {
         }
     }
 
-    /** Shows a checkpoint error if a host's late state comes after the task has restarted from a much older one. */
-    public void recordLostState(PlacementStatus status) {
-        TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
-        // Only a late result, whose attempt has no id, uses this phase for a planned stop alone.
-        boolean plannedStop =
-                status.getAttempt().getId() == 0 && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED;
-        if (task != null
-                && !TaskTable.hasEnded(task)
-                && status.getEpoch() >= task.getFirstEpoch()
-                && status.getEpoch() < task.getEpoch()
-                && Checkpoints.isLoss(status.getCheckpoint(), plannedStop, task.getCheckpoint())) {
-            writer.saveTask(task.toBuilder().setCheckpointError(Checkpoints.LATE_STATE_ERROR));
-            markLocalReservation(task);
+    /** Shows a checkpoint error if the execution of {@code status} was confirmed before the stored state arrived. */
+    static void checkStart(TaskRecord.Builder task, PlacementStatus status) {
+        StateVersion stored = Checkpoints.getVersion(task.getCheckpoint());
+        if (stored.getFencingToken() < status.getFencingToken()
+                && stored.getElapsedMs() > status.getCheckpoint().getElapsedMs()) {
+            task.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
         }
+    }
+
+    /** Shows a checkpoint error if an update continues without the final state of the completion in {@code status}. */
+    static TaskRecord.Builder checkCompletion(TaskRecord.Builder task, PlacementStatus status) {
+        Checkpoint last = Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint());
+        StateVersion version = Checkpoints.getVersion(last);
+        boolean lost = (version.getFencingToken() == status.getFencingToken()
+                        && last.getVersionsCount() > 0
+                        && !version.getIsFinal())
+                || Checkpoints.isLoss(status.getCheckpoint(), last);
+        return lost && task.getCheckpointError().isEmpty()
+                ? task.setCheckpointError(Checkpoints.LATE_STATE_ERROR)
+                : task;
+    }
+
+    /** Also true if {@link #checkStart} could not tell a start without {@code late} from one with it. */
+    private static boolean hasRestarted(TaskRecord task, Checkpoint late) {
+        return task.hasPlacement()
+                && (FencingToken.getEpoch(task.getPlacement().getFencingToken()) == task.getEpoch()
+                        || Checkpoints.getVersion(late).getElapsedMs()
+                                <= task.getCheckpoint().getElapsedMs());
     }
 
     /** A site sends itself no renewals, so only a change of the reservation's error clears that of the task. */
@@ -79,12 +109,13 @@ public final class ResultRecorder {
         }
     }
 
-    private @Nullable TaskRecord findLatestTask(PlacementStatus status) {
+    private @Nullable TaskRecord findLiveTask(PlacementStatus status) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
         return task != null
                         && !TaskTable.hasEnded(task)
                         && status.getEpoch() != 0
-                        && status.getEpoch() == task.getEpoch()
+                        && status.getEpoch() >= task.getFirstEpoch()
+                        && status.getEpoch() <= task.getEpoch()
                 ? task
                 : null;
     }

@@ -46,7 +46,10 @@ final class TaskWriter {
         if (previous != null && previous.getFirstEpoch() == task.getFirstEpoch()) {
             if (!previous.getSpec().equals(task.getSpec())
                     && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-                task = builder.setSpecEpoch(previous.getEpoch() + 1).build();
+                // Lost entries may have placed an earlier version under any epoch up to the minimum.
+                long epoch = Math.max(
+                        previous.getEpoch(), context.getLedger().getTasks().getMinimumEpoch());
+                task = builder.setSpecEpoch(epoch + 1).build();
             }
             events.recordUpdate(previous, task);
         }

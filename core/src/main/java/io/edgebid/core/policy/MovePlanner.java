@@ -13,6 +13,7 @@ import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.origin.PreparationDriver;
+import io.edgebid.core.origin.StateFetches;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Eviction;
 import io.edgebid.core.proto.EvictionRefusal;
@@ -54,6 +55,7 @@ public final class MovePlanner {
     private final PeerTable peers;
     private final MoveCoordinator moves;
     private final PreparationDriver preparations;
+    private final StateFetches stateFetches;
     private final TaskTable tasks;
     private final ClaimSender claims;
     private final CapacityPolicy capacity;
@@ -76,12 +78,14 @@ public final class MovePlanner {
             CapacityPolicy capacity,
             MoveCoordinator moves,
             PreparationDriver preparations,
+            StateFetches stateFetches,
             ClaimSender claims) {
         this.context = context;
         this.peers = peers;
         this.capacity = capacity;
         this.moves = moves;
         this.preparations = preparations;
+        this.stateFetches = stateFetches;
         this.claims = claims;
         this.tasks = context.getLedger().getTasks();
     }
@@ -145,7 +149,9 @@ public final class MovePlanner {
                     : dueNanosByTaskId.getOrDefault(
                             taskId,
                             nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
-            boolean movable = task.hasPlacement() ? isMovable(task, move.cause()) : !moves.isMoving(taskId);
+            boolean movable = task.hasPlacement()
+                    ? isMovable(task, move.cause())
+                    : !moves.isMoving(taskId) && !stateFetches.isFetching(taskId);
             if (dueNanos <= nowNanos && movable && moves.getMoveCount() >= MAX_MOVE_COUNT) {
                 nextQueuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, nowNanos));
             } else if (dueNanos <= nowNanos && movable) {

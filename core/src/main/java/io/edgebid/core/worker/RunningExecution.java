@@ -5,6 +5,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
@@ -48,6 +49,8 @@ final class RunningExecution {
     private long answeredRequestId;
     /** The executor's reply to {@link #requestId}, until it is written. */
     private @Nullable ByteString requestedState;
+    /** That of {@link #describeEnd}. */
+    private @Nullable Checkpoint endCheckpoint;
     /** The progress that {@link #revision} stands for. */
     private TaskExecutor.Progress revisedProgress;
 
@@ -61,7 +64,7 @@ final class RunningExecution {
         this.assignment = assignment;
         this.execution = execution;
         this.siteLease = siteLease;
-        this.runningTime = new RunningTime(assignment.getCheckpoint());
+        this.runningTime = new RunningTime(assignment.getCheckpoint(), assignment.getFencingToken());
         this.stepNanos = nowNanos;
         this.wasWorking = execution.isWorking();
         this.checkpointNanos = nowNanos;
@@ -203,6 +206,10 @@ final class RunningExecution {
         } else {
             return null;
         }
+        if (!killed && (completed || stopReason != null)) {
+            status.setCheckpoint(Checkpoints.markFinal(status.getCheckpoint()));
+        }
+        endCheckpoint = status.getCheckpoint();
         if (completed) {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_COMPLETED)
                     .setAssignment(assignment.toBuilder().clearCheckpoint());
@@ -214,21 +221,21 @@ final class RunningExecution {
         return status.build();
     }
 
-    /** Returns what {@link SavedExecutions} keeps. Its phase is STOPPED only if its state is that of an orderly stop. */
+    /** Returns what {@link SavedExecutions} keeps, which has the state itself instead of a blob. */
     ExecutionStatus describeForDisk() {
         TaskExecutor.Progress progress = getProgress();
-        boolean completed = hasCompleted();
-        // A recovered completion must not wait for a blob, since the task could restart meanwhile.
-        boolean withState = !completed || progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
         return ExecutionStatus.newBuilder()
                 .setExecutionId(assignment.getExecutionId())
-                .setPhase(
-                        ended && stopReason != null && !killed
-                                ? ExecutionPhase.EXECUTION_PHASE_STOPPED
-                                : ExecutionPhase.EXECUTION_PHASE_STARTED)
-                .setCompleted(completed)
+                .setCompleted(hasCompleted())
                 .setAssignment(assignment.toBuilder().clearCheckpoint())
-                .setCheckpoint(runningTime.createCheckpoint(withState ? progress.state() : ByteString.EMPTY))
+                // One state must not get two versions.
+                .setCheckpoint(
+                        endCheckpoint == null
+                                ? runningTime.createCheckpoint(progress.state())
+                                : endCheckpoint.toBuilder()
+                                        .clearBlob()
+                                        .setState(progress.state())
+                                        .build())
                 .setCheckpointError(describeCheckpointError(progress))
                 .build();
     }

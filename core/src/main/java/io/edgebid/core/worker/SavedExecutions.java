@@ -19,9 +19,7 @@ import org.jspecify.annotations.Nullable;
  * such a result, so it is reported as a saved execution.
  */
 final class SavedExecutions {
-    /** The leader acknowledges a completion with its commit. */
-    private static final long COMPLETION_WRITE_DELAY = Timing.REPLY_TIMEOUT;
-    /** It acknowledges a stop after the next heartbeat. */
+    /** The leader acknowledges a stop after the next heartbeat, and a completion with its commit. */
     private static final long STOP_WRITE_DELAY = 2 * Timing.WORKER_HEARTBEAT_INTERVAL;
     /** With the worker lease that precedes the first, this keeps the loss of a crash under 10 s. */
     private static final long SNAPSHOT_INTERVAL = Timing.fromMillis(3000);
@@ -72,13 +70,16 @@ final class SavedExecutions {
 
     /** Takes the status of an execution that has completed or ended. */
     void putResult(ExecutionStatus status, long nowNanos) {
-        putEntry(Kind.RESULT, status, nowNanos + (status.getCompleted() ? COMPLETION_WRITE_DELAY : STOP_WRITE_DELAY));
+        putEntry(Kind.RESULT, status, nowNanos + (status.getCompleted() ? Timing.REPLY_TIMEOUT : STOP_WRITE_DELAY));
     }
 
-    /** Called while the worker has no lease. A completion never becomes late, since its ordinary status has the assignment. */
+    /**
+     * Called while the worker has no lease. The ordinary status of a completion has the assignment, and so delivers all but a
+     * large state.
+     */
     void markResultsLate(long nowNanos) {
         for (Entry entry : List.copyOf(entriesByExecutionId.values())) {
-            if (entry.kind == Kind.RESULT && !entry.status.getCompleted()) {
+            if (entry.kind == Kind.RESULT && (!entry.status.getCompleted() || hasLargeState(entry.status))) {
                 putEntry(Kind.LATE, entry.status, nowNanos);
             }
         }
@@ -175,8 +176,12 @@ final class SavedExecutions {
         return entry;
     }
 
+    private static boolean hasLargeState(ExecutionStatus status) {
+        return status.getCheckpoint().getState().size() > Checkpoints.MAX_INLINE_BYTES;
+    }
+
     private void prepareReport(Entry entry) {
-        if (entry.status.getCheckpoint().getState().size() <= Checkpoints.MAX_INLINE_BYTES) {
+        if (!hasLargeState(entry.status)) {
             entry.report = entry.status;
             return;
         }

@@ -12,7 +12,7 @@ class RunningTimeTest {
     @Test
     void laterStateIsNewerAlthoughNoRunningTimeHasPassed() {
         RunningTime time =
-                new RunningTime(Checkpoint.newBuilder().setElapsedMs(100).build());
+                new RunningTime(Checkpoint.newBuilder().setElapsedMs(100).build(), /* fencingToken= */ 10_001);
         time.addTime(fromMillis(200));
         Checkpoint periodic = time.createCheckpoint(ByteString.copyFromUtf8("1"));
 

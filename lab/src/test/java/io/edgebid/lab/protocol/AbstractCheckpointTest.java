@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.EventKind;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.StateRecorder;
 import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
 import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.executor.SimulatedStates;
+import io.edgebid.node.platform.Disk;
+import java.io.IOException;
 import java.util.List;
 
 /** A city whose tasks report their state periodically, and assertions on the state that they continue from. */
@@ -87,5 +90,23 @@ abstract class AbstractCheckpointTest extends AbstractLongStopTest {
         return node.getDisk().listFiles().stream()
                 .filter(name -> name.startsWith("blob-"))
                 .toList();
+    }
+
+    static void corruptBlobs(SimulatedNode node) throws IOException {
+        for (String name : listBlobFiles(node)) {
+            try (Disk.File file = node.getDisk().openFile(name)) {
+                file.write(1000, new byte[] {(byte) ~file.readAll()[1000]});
+            }
+        }
+    }
+
+    /** Returns whether the task has ever had a checkpoint error, which its next checkpoint may have cleared. */
+    boolean hasReportedLoss(String taskId) {
+        return listEventKinds(taskId).contains(EventKind.EVENT_KIND_CHECKPOINT_DROPPED);
+    }
+
+    void shutDown(SimulatedNode node) {
+        node.shutDown();
+        city.runUntil(() -> !node.isAlive(), 60_000);
     }
 }

@@ -14,7 +14,6 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
-import io.edgebid.node.platform.Disk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -223,13 +222,5 @@ class BlobStorageTest extends AbstractCheckpointTest {
                 20_000);
 
         assertThat(restored.getInitialState().size()).isEqualTo(Checkpoints.MAX_STATE_BYTES);
-    }
-
-    private static void corruptBlobs(SimulatedNode node) throws IOException {
-        for (String name : listBlobFiles(node)) {
-            try (Disk.File file = node.getDisk().openFile(name)) {
-                file.write(1000, new byte[] {(byte) ~file.readAll()[1000]});
-            }
-        }
     }
 }

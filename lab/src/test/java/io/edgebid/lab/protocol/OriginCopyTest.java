@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of the checkpoint from which a task continues when its origin loses its host. */
 class OriginCopyTest extends AbstractCheckpointTest {
@@ -66,28 +65,24 @@ class OriginCopyTest extends AbstractCheckpointTest {
     }
 
     @Test
-    void restartBeforeAThinWitnessHasDeliveredTheStateIsShownAsAnError() {
-        List<String> ids = restartOriginBehindThinWitness();
-
-        List<String> withoutError = ids;
-        for (int step = 0; step < 200; step++) {
-            city.advanceMillis(100);
-            withoutError = listTasksWithoutError(withoutError);
-        }
-
-        withoutError.forEach(this::assertAtMostTenSecondsLost);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a recovery does not wait for a state that is being fetched from a witness",
-            withExceptions = AssertionError.class)
     void returningOriginWaitsForTheStatesOfAThinWitness() {
         List<String> ids = restartOriginBehindThinWitness();
 
         city.advanceMillis(30_000);
 
         ids.forEach(this::assertAtMostTenSecondsLost);
+        assertThat(ids).noneMatch(this::hasReportedLoss);
+    }
+
+    @Test
+    void witnessThatStopsDeliveringDelaysARestartForAtMostTwentySecondsAndTheLossIsShown() {
+        List<String> ids = restartOriginBehindThinWitness();
+
+        city.interceptFrames(CityFixture.isFrom(SPARE).and(AbstractCheckpointTest::isChunk));
+        city.advanceMillis(24_000);
+
+        assertThat(ids).allMatch(id -> states.listExecutions(id).size() == 2).anyMatch(this::hasReportedLoss);
+        ids.stream().filter(id -> !hasReportedLoss(id)).forEach(this::assertAtMostTenSecondsLost);
     }
 
     @Test

@@ -240,11 +240,6 @@ class SavedStateTest extends AbstractCheckpointTest {
         return worker;
     }
 
-    private void shutDown(SimulatedNode node) {
-        node.shutDown();
-        city.runUntil(() -> !node.isAlive(), 60_000);
-    }
-
     private void restartDeadNodes() {
         city.listNodes(ORIGIN).stream().filter(node -> !node.isAlive()).forEach(node -> node.restart(DiskState.INTACT));
     }

@@ -10,11 +10,13 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The completion of one version of a task does not end an acknowledged later one. */
 class UpdateCompletionTest extends AbstractUpdateTest {
@@ -49,21 +51,52 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         assertThat(listEventKinds(TASK)).doesNotContain(EventKind.EVENT_KIND_COMPLETED);
     }
 
-    /** The lost winner rules out a cutover before the old duration ends. */
     @ParameterizedTest
     @ValueSource(strings = {ORIGIN, HOST})
     void updateContinuesFromTheLargeFinalStateOfACompletion(String site) {
-        stateSize = 20_000;
-        startReadyTaskAt(site, createTask(TASK).setDurationMs(OLD_DURATION_MS));
-        assertThat(putTask(SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(SPARE))
-                        .getPreparing())
-                .isTrue();
+        startUpdateWithoutWinner(site);
 
-        city.partitionSites(SPARE);
         city.advanceMillis(15_000);
 
         assertThat(city.listExecutions(TASK).getFirst().stopReason()).hasToString("COMPLETED");
+        assertThat(hasReportedLoss(TASK)).isFalse();
         assertRunningNewVersion();
+        assertNoStateLost(TASK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void largeFinalStateOfACompletionSurvivesARestartOfItsSite(String site) {
+        completeOldVersionAndKillItsNode(site);
+
+        restartSite(site);
+        city.advanceMillis(15_000);
+
+        assertRunningNewVersion();
+        assertNoStateLost(TASK);
+        assertThat(hasReportedLoss(TASK)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void updateWithoutTheFinalStateOfADeadNodeShowsAnError(String site) {
+        completeOldVersionAndKillItsNode(site);
+
+        city.advanceMillis(15_000);
+
+        assertRunningNewVersion();
+        assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: the only copy of the final state is on a node that is down",
+            withExceptions = AssertionError.class)
+    void updateContinuesFromTheFinalStateOfADeadNode() {
+        completeOldVersionAndKillItsNode(HOST);
+
+        city.advanceMillis(15_000);
+
         assertNoStateLost(TASK);
     }
 
@@ -105,6 +138,27 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
                 .filteredOn(violation -> violation.rule().isSafety())
                 .allMatch(violation -> violation.rule() == Rule.RUN_AFTER_COMPLETION);
+    }
+
+    /** The node dies after it has reported the completion, and before a voter has fetched the final state. */
+    private void completeOldVersionAndKillItsNode(String site) {
+        startUpdateWithoutWinner(site);
+        city.advanceMillis(OLD_DURATION_MS - 1500);
+        CityFixture.FrameCapture chunks = city.interceptFrames(AbstractCheckpointTest::isChunk);
+        city.runUntil(states.listExecutions(TASK).getFirst()::wasStopped, 5000);
+        city.advanceMillis(500);
+        city.getNode(site, WORKER).cutPower();
+        chunks.stopCapture();
+    }
+
+    /** The lost winner rules out a cutover before the old duration ends. */
+    private void startUpdateWithoutWinner(String site) {
+        stateSize = 20_000;
+        startReadyTaskAt(site, createTask(TASK).setDurationMs(OLD_DURATION_MS));
+        assertThat(putTask(SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(SPARE))
+                        .getPreparing())
+                .isTrue();
+        city.partitionSites(SPARE);
     }
 
     private void assertRunningNewVersion() {
