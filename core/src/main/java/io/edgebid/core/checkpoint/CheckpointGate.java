@@ -17,7 +17,6 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
-import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Prepare;
 import io.edgebid.core.proto.Reservation;
@@ -83,16 +82,9 @@ public final class CheckpointGate {
         boolean current = task != null
                 && !TaskTable.hasEnded(task)
                 && Placements.matches(task.getPlacement(), site, reported.getAttempt());
-        boolean completed = reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
         // A completion waits for its blob only if an update continues from it.
-        boolean ending = completed
-                && task != null
-                && (current
-                        ? !Placements.continuesAfterCompletion(task, reported)
-                        : Placements.isEndedByLateStatus(task, reported));
-        boolean stopped = (completed && !ending)
-                || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
-                || reported.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
+        boolean ending = task != null && Placements.isEndedBy(task, site, reported);
+        boolean stopped = !ending && Placements.isStopped(reported);
         boolean lacking = lacksBlob(reported.getCheckpoint());
         boolean needed = lacking
                 && context.getLedger().hasFormat(Formats.RELEASE_0_3)

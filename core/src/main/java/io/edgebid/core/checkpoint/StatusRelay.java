@@ -2,6 +2,7 @@ package io.edgebid.core.checkpoint;
 
 import io.edgebid.core.checkpoint.BlobReplicator.RequestKey;
 import io.edgebid.core.checkpoint.BlobReplicator.Source;
+import io.edgebid.core.host.StateSender;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
@@ -14,9 +15,11 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.BlobDeletion;
 import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RelayedStatus;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,23 +43,29 @@ public final class StatusRelay {
     private final PeerTable peers;
     private final BlobReplicator replicator;
     private final Origin origin;
+    private final StateSender states;
     private final Map<String, SequencedMap<Key, RelayedStatus>> statusesByOrigin = new LinkedHashMap<>();
     private long resendNanos = Timing.NEVER;
 
-    public StatusRelay(LeaderContext context, PeerTable peers, BlobReplicator replicator, Origin origin) {
+    public StatusRelay(
+            LeaderContext context, PeerTable peers, BlobReplicator replicator, Origin origin, StateSender states) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
         this.origin = origin;
+        this.states = states;
     }
 
     public void handleMessage(String sender, RelayedStatus relayed) {
-        if (context.isLocal(relayed.getHost())
-                || !context.getDirectory().containsSite(relayed.getHost())
+        if (!context.getDirectory().containsSite(relayed.getHost())
                 || !context.getDirectory().containsSite(relayed.getOrigin())) {
             return;
         }
-        if (context.isLocal(relayed.getOrigin())) {
+        if (context.isLocal(relayed.getHost())) {
+            if (relayed.getAcknowledged()) {
+                states.handleAcknowledgement(relayed);
+            }
+        } else if (context.isLocal(relayed.getOrigin())) {
             applyStatus(sender, relayed);
         } else if (relayed.getAcknowledged() && sender.equals(relayed.getOrigin())) {
             removeStatus(relayed);
@@ -89,16 +98,25 @@ public final class StatusRelay {
         return request.toBuilder().clearBlobs().addAllBlobs(others).build();
     }
 
+    /** A completion passes at once, and its blob follows, in case that an update continues from it. */
     private void acceptStatus(RelayedStatus relayed) {
         PlacementStatus status = relayed.getStatus();
-        if (Placements.isCompletion(status)) {
-            keepStatus(relayed.toBuilder()
-                    .setStatus(Checkpoints.removeBlob(status))
-                    .build());
-        } else if (status.getCheckpoint().hasBlob()) {
-            fetchBlob(relayed.getHost(), relayed, () -> keepStatus(relayed));
-        } else {
+        boolean completion = Placements.isCompletion(status);
+        if (completion) {
             keepStatus(relayed);
+        }
+        Runnable onStored = () -> {
+            if (!completion) {
+                keepStatus(relayed);
+            }
+            if (Placements.isStopped(status)) {
+                acknowledgeStatus(relayed.getHost(), relayed);
+            }
+        };
+        if (status.getCheckpoint().hasBlob()) {
+            fetchBlob(relayed.getHost(), relayed, onStored);
+        } else {
+            onStored.run();
         }
     }
 
@@ -133,29 +151,49 @@ public final class StatusRelay {
 
     private void applyStatus(String witness, RelayedStatus relayed) {
         PlacementStatus status = relayed.getStatus();
-        if (status.getCheckpoint().hasBlob()
-                && origin.getResults().needsState(status)
-                && !context.getLedger()
+        TaskRecord task =
+                context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
+        if (!status.getCheckpoint().hasBlob()
+                || context.getLedger()
                         .viewBlobs()
                         .contains(status.getCheckpoint().getBlob())) {
+            recordStatus(witness, relayed, status);
+        } else if (task == null
+                || Placements.isEndedBy(task, relayed.getHost(), status)
+                || !origin.getResults().needsState(status)) {
+            recordStatus(witness, relayed, Checkpoints.removeBlob(status));
+        } else {
+            if (Placements.isCompletion(status)
+                    && Placements.matches(task.getPlacement(), relayed.getHost(), status.getAttempt())) {
+                // The version must not run again even if its blob never arrives.
+                origin.handleRelayedStatus(
+                        relayed.getHost(),
+                        Checkpoints.removeBlob(status).toBuilder()
+                                .setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED)
+                                .setCompleted(true)
+                                .build());
+            }
             origin.getStateFetches().recordRequest(relayed.getHost(), status);
             fetchBlob(witness, relayed, () -> recordStatus(witness, relayed, status));
-        } else {
-            recordStatus(
-                    witness, relayed, origin.getResults().needsState(status) ? status : Checkpoints.removeBlob(status));
         }
     }
 
     private void recordStatus(String witness, RelayedStatus relayed, PlacementStatus status) {
         origin.getStateFetches().recordArrival(status);
         origin.handleRelayedStatus(relayed.getHost(), status);
-        // A deposed leader's record would not commit.
+        acknowledgeStatus(witness, relayed);
+    }
+
+    private void acknowledgeStatus(String sender, RelayedStatus relayed) {
+        // A deposed leader's record would not commit, and its successor would not have what it keeps.
         context.requireLeadership();
         context.send(
-                witness,
+                sender,
                 SiteMessage.newBuilder()
                         .setRelayedStatus(relayed.toBuilder()
-                                .setStatus(PlacementStatus.newBuilder().setAttempt(status.getAttempt()))
+                                .setStatus(PlacementStatus.newBuilder()
+                                        .setAttempt(relayed.getStatus().getAttempt())
+                                        .setEpoch(relayed.getStatus().getEpoch()))
                                 .setAcknowledged(true)));
     }
 

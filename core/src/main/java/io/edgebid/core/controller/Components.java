@@ -121,7 +121,7 @@ final class Components {
         requestTimer = new RequestTimer(context, requests, moves, origin);
         blobs = new BlobReplicator(context, quorum, workers, peers);
         checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, origin, moves);
-        statusRelay = new StatusRelay(context, peers, blobs, origin);
+        statusRelay = new StatusRelay(context, peers, blobs, origin, supervisor.getStateSender());
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
         releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(

@@ -15,7 +15,7 @@ final class LeaderNotifier {
      */
     private static final long FIRST_START_TIMEOUT = Timing.fromMillis(20_000);
 
-    /** How long the voters that shut down stay for origins to fetch the last states of their tasks. */
+    /** How long the voters that shut down stay for origins or witnesses to fetch the last states of their tasks. */
     private static final long HANDOVER_TIMEOUT = Timing.fromMillis(30_000);
 
     private final LeaderContext context;
@@ -76,7 +76,8 @@ final class LeaderNotifier {
             return stopping;
         }
         return context.getAge(handoverStartNanos) < HANDOVER_TIMEOUT
-                && components.host.isHandingOver(this::isReachable);
+                && components.host.isHandingOver(origin -> isReachable(origin)
+                        || components.supervisor.getStateSender().isAwaitingWitness(origin));
     }
 
     private boolean isReachable(String site) {

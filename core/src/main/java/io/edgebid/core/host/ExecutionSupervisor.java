@@ -165,6 +165,10 @@ public final class ExecutionSupervisor {
         }
     }
 
+    public StateSender getStateSender() {
+        return reporter.getStateSender();
+    }
+
     LateResults getLateResults() {
         return lateResults;
     }

@@ -2,15 +2,20 @@ package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.Placements;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RelayedStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteMessage;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -18,7 +23,7 @@ import java.util.function.Function;
  * Sends the states and completions that a lease renewal cannot deliver: those of an origin with too many tasks here, in
  * turn, and those of a silent origin, to its witnesses.
  */
-final class StateSender {
+public final class StateSender {
     /** Keeps a renewal, on which the lease depends, at about 1 MiB. */
     private static final int MAX_STATES_PER_RENEWAL = 256;
     /** Each task has one turn in this many ticks, so that even after a lost message a crash loses less than 10 s. */
@@ -29,9 +34,15 @@ final class StateSender {
     /** Longer than a failover of the origin, and well within the shortest lease. */
     private static final long RELAY_SILENCE = Timing.fromMillis(1000);
 
+    private record Stop(String origin, Attempt attempt, long epoch) {}
+
     private final LeaderContext context;
     private final PeerTable peers;
     private final Set<String> rotatingOrigins = new HashSet<>();
+
+    /** For each relayed last state of a silent origin's task, whether a witness has it. */
+    private final Map<Stop, Boolean> acknowledgedByStop = new HashMap<>();
+
     private long tickCount;
 
     StateSender(LeaderContext context, PeerTable peers) {
@@ -48,6 +59,7 @@ final class StateSender {
     void tick(Function<Reservation, PlacementStatus> describe) {
         tickCount++;
         rotatingOrigins.clear();
+        acknowledgedByStop.keySet().removeIf(stop -> !isSilent(stop.origin()));
         ReservationTable reservations = context.getLedger().getReservations();
         for (String origin : reservations.listHostedOrigins()) {
             if (context.isLocal(origin) || !context.getDirectory().containsSite(origin)) {
@@ -84,11 +96,14 @@ final class StateSender {
         List<String> witnesses = generation.getWitnessesList().stream()
                 .filter(context.getDirectory()::containsSite)
                 .toList();
-        if (status.getCheckpoint().hasBlob() && !status.getCompleted()) {
+        if (status.getCheckpoint().hasBlob() && !Placements.isCompletion(status)) {
             witnesses = witnesses.stream()
                     .filter(witness -> !isSilent(witness))
                     .limit(1)
                     .toList();
+        }
+        if (Placements.isStopped(status)) {
+            acknowledgedByStop.putIfAbsent(new Stop(origin, status.getAttempt(), status.getEpoch()), false);
         }
         RelayedStatus relayed = RelayedStatus.newBuilder()
                 .setOrigin(origin)
@@ -97,6 +112,28 @@ final class StateSender {
                 .build();
         witnesses.forEach(
                 witness -> context.send(witness, SiteMessage.newBuilder().setRelayedStatus(relayed)));
+    }
+
+    public void handleAcknowledgement(RelayedStatus relayed) {
+        acknowledgedByStop.replace(
+                new Stop(
+                        relayed.getOrigin(),
+                        relayed.getStatus().getAttempt(),
+                        relayed.getStatus().getEpoch()),
+                true);
+    }
+
+    /** Returns whether a witness that replies has yet to take a last state of one of the origin's tasks. */
+    public boolean isAwaitingWitness(String origin) {
+        Generation generation = context.getLedger().findHeldGeneration(origin);
+        return generation != null
+                && generation.getWitnessesList().stream()
+                        .anyMatch(witness -> context.getDirectory().containsSite(witness)
+                                && !isSilent(witness)
+                                && peers.getPeer(witness).hasFormat(Formats.RELEASE_0_5))
+                && acknowledgedByStop.entrySet().stream()
+                        .anyMatch(entry ->
+                                !entry.getValue() && entry.getKey().origin().equals(origin));
     }
 
     private boolean isSilent(String site) {

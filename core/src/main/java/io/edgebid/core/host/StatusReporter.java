@@ -65,6 +65,10 @@ final class StatusReporter {
         this.reservations = context.getLedger().getReservations();
     }
 
+    StateSender getStateSender() {
+        return states;
+    }
+
     void reportStatus(Reservation reservation) {
         if (!ReservationTable.isHold(reservation)) {
             sendStatus(reservation.getOrigin(), describe(reservation).build());

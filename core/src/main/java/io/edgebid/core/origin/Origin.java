@@ -420,8 +420,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private void handleCompletion(TaskRecord task, PlacementStatus status) {
         if (Placements.continuesAfterCompletion(task, status)) {
             // No working version is left to keep.
+            TaskRecord.Builder continued = task.toBuilder();
+            if (!stateFetches.isFetching(task.getSpec().getId())) {
+                ResultRecorder.checkCompletion(continued, status);
+            }
             takeBack(
-                    ResultRecorder.checkCompletion(task.toBuilder(), status)
+                    continued
                             .setOwedMove(task.getOwedMove().toBuilder().clearPreparationFailed())
                             .build(),
                     status);

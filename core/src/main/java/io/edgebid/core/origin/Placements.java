@@ -107,15 +107,30 @@ public final class Placements {
         return status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
     }
 
+    /** Returns whether the status reports a completion that ends the task, so that nothing continues from its state. */
+    public static boolean isEndedBy(TaskRecord task, String site, PlacementStatus status) {
+        return matches(task.getPlacement(), site, status.getAttempt())
+                ? status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                        && !continuesAfterCompletion(task, status)
+                : isEndedByLateStatus(task, status);
+    }
+
+    /** Returns whether the status has the last state of an execution. */
+    public static boolean isStopped(PlacementStatus status) {
+        return status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
+                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
+    }
+
     /** Returns whether the status of an earlier placement reports the completion of the task's current version. */
-    public static boolean isEndedByLateStatus(TaskRecord task, PlacementStatus status) {
+    static boolean isEndedByLateStatus(TaskRecord task, PlacementStatus status) {
         return isCompletion(status)
                 && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch())
                 && !isOwedNewSpec(task);
     }
 
     /** Returns whether an acknowledged later version continues from the checkpoint of the completion in {@code status}. */
-    public static boolean continuesAfterCompletion(TaskRecord task, PlacementStatus status) {
+    static boolean continuesAfterCompletion(TaskRecord task, PlacementStatus status) {
         return !task.hasRequest()
                 && isOwedNewSpec(task)
                 && status.getCheckpoint().getElapsedMs() < getDeclaredSpec(task).getDurationMs();

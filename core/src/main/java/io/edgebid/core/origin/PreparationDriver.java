@@ -46,6 +46,8 @@ public final class PreparationDriver {
         final long attemptId;
         final CatchUp catchUp = new CatchUp();
         long revision;
+        /** The first revision of this round. Any later one only repeats it with a newer blob, which may never catch up. */
+        long roundRevision;
         /** The checkpoint of {@link #revision}. */
         Checkpoint checkpoint = Checkpoint.getDefaultInstance();
         /** 0 unless the source owes a checkpoint. */
@@ -135,11 +137,11 @@ public final class PreparationDriver {
         }
         Transfer transfer = getTransfer(task);
         PreparationStatus preparation = status.getPreparation();
-        if (preparation.getAcceptedRevision() != transfer.revision) {
+        if (preparation.getAcceptedRevision() < transfer.roundRevision) {
             return;
         }
         transfer.prepareDueNanos = context.getNowNanos() + Timing.READINESS_TIMEOUT;
-        if (preparation.getPreparedRevision() != transfer.revision || transfer.requestId != 0) {
+        if (preparation.getPreparedRevision() < transfer.roundRevision || transfer.requestId != 0) {
             return;
         }
         long rttNanos = hosts.getRttNanos(task.getPlacement().getSite())
@@ -240,6 +242,7 @@ public final class PreparationDriver {
 
     private void sendRevision(TaskRecord task, Transfer transfer, Checkpoint checkpoint) {
         transfer.revision = context.generateId();
+        transfer.roundRevision = transfer.revision;
         transfer.checkpoint = checkpoint;
         sendPrepare(task, transfer);
     }
@@ -248,8 +251,8 @@ public final class PreparationDriver {
     private void sendPrepare(TaskRecord task, Transfer transfer) {
         if (transfer.checkpoint.hasBlob() && !Checkpoints.hasSameState(transfer.checkpoint, task.getCheckpoint())) {
             // A blob that the record no longer names may be deleted.
-            sendRevision(task, transfer, task.getCheckpoint());
-            return;
+            transfer.revision = context.generateId();
+            transfer.checkpoint = task.getCheckpoint();
         }
         Placement winner = task.getPreparation().getWinner();
         transfer.prepareDueNanos = context.getNowNanos()

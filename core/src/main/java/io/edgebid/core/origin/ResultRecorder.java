@@ -75,16 +75,16 @@ public final class ResultRecorder {
     }
 
     /** Shows a checkpoint error if an update continues without the final state of the completion in {@code status}. */
-    static TaskRecord.Builder checkCompletion(TaskRecord.Builder task, PlacementStatus status) {
+    static void checkCompletion(TaskRecord.Builder task, PlacementStatus status) {
         Checkpoint last = Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint());
         StateVersion version = Checkpoints.getVersion(last);
         boolean lost = (version.getFencingToken() == status.getFencingToken()
                         && last.getVersionsCount() > 0
                         && !version.getIsFinal())
                 || Checkpoints.isLoss(status.getCheckpoint(), last);
-        return lost && task.getCheckpointError().isEmpty()
-                ? task.setCheckpointError(Checkpoints.LATE_STATE_ERROR)
-                : task;
+        if (lost && task.getCheckpointError().isEmpty()) {
+            task.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
+        }
     }
 
     /** Also true if {@link #checkStart} could not tell a start without {@code late} from one with it. */

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of the checkpoint from which a task continues when its origin loses its host. */
 class OriginCopyTest extends AbstractCheckpointTest {
@@ -111,6 +112,19 @@ class OriginCopyTest extends AbstractCheckpointTest {
 
         assertThat(withoutError).hasSizeLessThan(ids.size());
         withoutError.forEach(this::assertAtMostTenSecondsLost);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: 40 states of 1 MiB need 11.2 s at the host's checkpoint_rate_mbps",
+            withExceptions = AssertionError.class)
+    void statesBeyondTheCheckpointRateLoseAtMostTenSeconds() {
+        List<String> ids = startLargeStatesOnThinUplink(40);
+
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(30_000);
+
+        ids.forEach(this::assertAtMostTenSecondsLost);
     }
 
     @Test

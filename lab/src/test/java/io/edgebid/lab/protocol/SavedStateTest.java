@@ -208,6 +208,28 @@ class SavedStateTest extends AbstractCheckpointTest {
         ids.forEach(this::assertNoStateLost);
     }
 
+    @Test
+    void siteThatStopsWhileAnOriginIsDownStaysUntilAWitnessHasTheLargeStates() {
+        int taskCount = 30;
+        List<MachineGroup> machines = List.of(new MachineGroup(3, taskCount / 3, 1 << 20));
+        startCity(CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 1000, machines))
+                .addSite(CitySite.of(HOST, null, 200, machines))
+                .addSite(SPARE, 3, 0));
+        List<String> ids = createIds(TASK, taskCount);
+        ids.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id).setUplinkMbps(1), HOST), HOST));
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(10_000);
+
+        city.listNodes(HOST).forEach(node -> node.shutDown(0));
+        city.runUntil(() -> city.listNodes(HOST).stream().noneMatch(SimulatedNode::isAlive), 15_000);
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertThat(ids).allMatch(id -> states.listExecutions(id).size() == 2);
+        ids.forEach(this::assertNoStateLost);
+    }
+
     private void startGuestOnLastNode(int originSlots) {
         stateSize = 0;
         startCity(CityFixture.builder().addSite(ORIGIN, 3, originSlots).addSite(createSiteWithOneWorker(HOST, 1)));

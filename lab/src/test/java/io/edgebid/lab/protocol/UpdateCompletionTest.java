@@ -11,6 +11,7 @@ import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,29 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         assertThat(hasReportedLoss(TASK)).isFalse();
         assertRunningNewVersion();
         assertNoStateLost(TASK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateContinuesFromTheLargeFinalStateOfARelayedCompletion(boolean hostLost) {
+        stateSize = 20_000;
+        startReadyTaskAt(HOST, createTask(TASK).setDurationMs(OLD_DURATION_MS));
+        stallPreparations(20_000);
+        assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(OLD_DURATION_MS + 2000);
+        if (hostLost) {
+            city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        }
+        city.cutLink(ORIGIN, HOST);
+
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listExecutions(TASK).getFirst().stopReason()).hasToString("COMPLETED");
+        assertRunningNewVersion();
+        assertNoStateLost(TASK);
+        assertThat(hasReportedLoss(TASK)).isFalse();
     }
 
     @ParameterizedTest
