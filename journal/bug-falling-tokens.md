@@ -15,7 +15,7 @@ Only a recognized restore raised the epochs. A restart in place takes the next s
 A forced recovery raises the minimum epoch to its history id. A rollback cannot be told from a restart, so a leader whose process has heard no earlier one, in any group but the first, raises it from the
 wall clock too. A running execution keeps its token. The next one of a task with an older epoch goes through the origin, which resumes it in place under a new epoch.
 
-A guest's start count can still repeat after an unmarked rollback of its host, if its origin has not revoked the lease meanwhile. Raising that needs the origin, and a host must be able to restart its guests without it.
+A guest's start count can still repeat after an unmarked rollback of its host, if its origin has not revoked the lease meanwhile. Raising that needs the origin, which [a later fix](bug-unmarked-rollback.md) now asks after a restart of the whole host.
 
 ## Test
 

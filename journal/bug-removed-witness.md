@@ -25,5 +25,4 @@ My first version counted a witness that the directory lacks. That is wrong for a
 
 ## Cost
 
-If the host is already unreachable, removing its witness no longer frees its tasks. They wait for the host, for its removal, or for the witness to be deleted from the inventory and removed again.
-That repetition is needed only because a removal lasts one term; storing it in the ledger was not tried. `OutdatedDirectoryTest.deletingARemovedWitnessRestartsTheTasksOfADeadHost` is expected to fail.
+If the host is already unreachable, removing its witness no longer frees its tasks. They wait for the host, for its removal, or for the witness to be [deleted from the inventory](bug-removal-lasted-one-term.md).

@@ -29,10 +29,11 @@ Waiting for the hosts to report each stop was not built, since the end of a leas
 
 A rollback of whole disks without the mark looks like a restart. Treating every restart as a restore would stop the tasks that an origin's outage must not stop.
 A host and its witness that were both removed, and return while still cut off from the origin, have heard of neither the restore nor their removal.
+[A later fix](bug-unmarked-rollback.md) covers both.
 
 ## Test
 
-`ReconciliationTest`. Its tests of those two cases are expected to fail.
+`ReconciliationTest`.
 
 ## Cost
 

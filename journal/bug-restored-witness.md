@@ -16,7 +16,7 @@ Envelopes carry the sender's history id, which a restore or forced recovery rais
 a check of its own leadership. The witness stores that, and grants nothing else.
 
 Using the table of revocations for this failed on paper: a delayed revocation of an older generation would pass for a confirmation of the forgotten one.
-Requiring a confirmation of every witness would also cover a site that starts again with only empty disks, but an origin that fails right after a placement would then lose the task. That case remains.
+Requiring a confirmation of every witness would also cover a site that starts again with only empty disks, but an origin that fails right after a placement would then lose the task. [A later fix](bug-unmarked-rollback.md) covers that case, and replaces the confirmation by a nonce.
 
 ## Test
 
@@ -24,4 +24,6 @@ Requiring a confirmation of every witness would also cover a site that starts ag
 
 ## Cost
 
-A restored site is no witness for an origin that has been down since, or that runs release 0.4.0. One ledger row per lease, only at such a site.
+A restored site is no witness for an origin that has been down since, or that runs release 0.4.0. The simulator cannot run that release, so this is by reading: its grants carry no nonce, and nothing else that it sends
+shows a witness that a lease was unrevoked after the restore. The host could derive that from the order of two messages, but only by probing its witnesses, and that code would serve only old origins.
+The upgrade of the origin ends it.

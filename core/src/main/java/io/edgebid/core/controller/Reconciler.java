@@ -23,7 +23,7 @@ import io.edgebid.core.proto.WorkerReport;
 import java.util.List;
 
 /**
- * Brings a site back whose ledger may lack committed entries, as after a restore or a forced recovery.
+ * Brings a site back whose ledger may lack committed entries, as after a restore, a forced recovery or a rollback.
  *
  * <p>An origin starts a new epoch only if it knows that every earlier execution has stopped. This one knows neither its
  * executions nor its leases. So it {@linkplain LeaderContext#isReconciling starts nothing} until its workers run only what the
@@ -109,8 +109,11 @@ final class Reconciler {
             leases.tick(grantor);
             context.setReconciling(!areWorkersKnown() || !leases.areOver());
         }
-        if (!context.isReconciling() && ledger.mayLackEntries() && ledger.hasFormat(Formats.RELEASE_0_5)) {
-            context.write(LedgerRecord.newBuilder().setPutReconciledGroupEpoch(ledger.getGroupEpoch()));
+        if (!context.isReconciling() && ledger.mayLackEntries()) {
+            context.write(LedgerRecord.newBuilder().setPutRevocation(ledger.createHistoryLease()));
+            if (ledger.hasFormat(Formats.RELEASE_0_5)) {
+                context.write(LedgerRecord.newBuilder().setPutRollbackDetected(false));
+            }
         }
     }
 
@@ -123,13 +126,14 @@ final class Reconciler {
     /** Says what the site waits for, and what an operator can do. */
     ClientReply describeWait() {
         String detail =
-                "site %s was restored or recovered, and waits until the executions that it has forgotten have stopped"
+                "site %s was restored, recovered or rolled back, and waits until the executions that it has forgotten have stopped"
                         .formatted(context.getSiteId());
         List<String> sites = leases.listAwaitedSites();
         if (!sites.isEmpty()) {
-            detail += ("; reconnect all but one of the sites below, or stop each, run 'edgebid site remove SITE --force"
-                            + " --site %1$s', and start it again only when it can reach %1$s: %2$s")
-                    .formatted(context.getSiteId(), String.join(", ", sites));
+            detail +=
+                    ("; reconnect all but one of the sites below, or stop each and run 'edgebid site remove SITE --force"
+                                    + " --site %s': %s")
+                            .formatted(context.getSiteId(), String.join(", ", sites));
         }
         return Replies.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, detail);
     }

@@ -4,7 +4,6 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.lease.UnlistedMembers;
 import io.edgebid.core.ledger.Ledger;
-import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
@@ -50,6 +49,7 @@ public final class SiteController {
     private final SiteViews views;
     private final RequestHandler requestHandler;
     private final LeaderNotifier notifier;
+    private final RollbackDetector rollbackDetector;
 
     /** Null unless this term began with a ledger that may lack entries. */
     private final @Nullable Reconciler reconciler;
@@ -75,16 +75,13 @@ public final class SiteController {
         this.context = context;
         this.quorum = quorum;
         this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
-        if (leaderContactNanos == Timing.NEVER && context.getLedger().getGroupEpoch() > 0) {
-            // A rollback of whole disks looks like this restart of the site, and may have used the next fencing tokens.
-            long minimumEpoch = Math.max(0, GroupEpochs.countTicks(unixMillisClock.getAsLong()));
-            context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(minimumEpoch));
-        }
+        this.rollbackDetector = new RollbackDetector(context, leaderContactNanos == Timing.NEVER, unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
         raiseFormat();
+        rollbackDetector.drawGroupNonce();
         notifier.tick(quorum.getVoters());
         components.origin.expireReadiness(leaderContactNanos);
         context.schedule(WORKER_REPORT_DELAY, this::start);
@@ -211,6 +208,11 @@ public final class SiteController {
         return views.describeSite().getSite();
     }
 
+    /** Returns whether this term has found entries lost. The caller must start another once that is committed. */
+    public boolean hasDetectedRollback() {
+        return rollbackDetector.isDetected();
+    }
+
     /** Returns whether the next output has records to commit. */
     public boolean hasRecords() {
         return context.hasRecords();
@@ -263,6 +265,8 @@ public final class SiteController {
     private void tick() {
         context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
         raiseFormat();
+        rollbackDetector.drawGroupNonce();
+        rollbackDetector.tick();
         if (reconciler != null) {
             reconciler.tick(components.grantor);
         }
@@ -299,6 +303,10 @@ public final class SiteController {
     }
 
     private void openEnvelope(String site, SiteEnvelope envelope, long arrivalNanos) {
+        rollbackDetector.handleEnvelope(site, envelope);
+        if (rollbackDetector.isDetected()) {
+            return;
+        }
         if (components.router.receive(components.peers.getPeer(site), envelope, arrivalNanos)) {
             components.manager.handleLeaderChange(site);
             components.origin.handleLeaderChange(site);
@@ -368,7 +376,7 @@ public final class SiteController {
 
     private void handleLeaseRequest(String host, LeaseRequest request, boolean stale) {
         if (!context.isLocal(request.getLease().getOrigin())) {
-            components.witness.handleLeaseRequest(components.peers.getPeer(host), request.getLease());
+            components.witness.handleLeaseRequest(components.peers.getPeer(host), request);
             return;
         }
         components.grantor.handleLeaseRequest(host, request);

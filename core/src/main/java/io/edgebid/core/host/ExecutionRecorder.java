@@ -60,9 +60,15 @@ final class ExecutionRecorder {
                 && !stateChanged
                 && Checkpoints.isRunningTimeDue(
                         status.getCheckpoint(), reservation.getCheckpoint(), reservation.getRunningTimeMs());
+        // No lost entry can have replaced an execution that still runs.
+        boolean groupChanged = !context.isLocal(reservation.getOrigin())
+                && reservation.getGroupNonce() != context.getLedger().getGroupNonce();
         Reservation stored = reservation;
-        if (stateChanged || failuresChanged || errorChanged || completed || runningTimeDue) {
+        if (stateChanged || failuresChanged || errorChanged || completed || runningTimeDue || groupChanged) {
             Reservation.Builder changed = reservation.toBuilder();
+            if (groupChanged) {
+                changed.setGroupNonce(context.getLedger().getGroupNonce());
+            }
             copyCheckpointError(status, changed);
             if (stateChanged) {
                 changed.setCheckpoint(status.getCheckpoint());

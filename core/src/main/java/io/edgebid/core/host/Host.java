@@ -114,6 +114,9 @@ public final class Host {
         }
         if (isStartedBy(reservation, confirm)) {
             Reservation.Builder confirmed = reservation.toBuilder();
+            if (!context.isLocal(origin)) {
+                confirmed.setGroupNonce(context.getLedger().getGroupNonce());
+            }
             if (confirm.hasFailures()) {
                 confirmed.setFailures(confirm.getFailures());
             }

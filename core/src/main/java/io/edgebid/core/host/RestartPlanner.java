@@ -87,12 +87,13 @@ final class RestartPlanner {
     }
 
     /**
-     * Returns whether lost entries may have used the reservation's next tokens. Its execution may run on, but another needs
+     * Returns whether lost entries may have used the reservation's next tokens, or released a guest. Its execution may run on, but another needs
      * a new epoch, under which the origin resumes a suspended task.
      */
     boolean hasObsoleteEpoch(ReservationOrBuilder reservation) {
         return context.isLocal(reservation.getOrigin())
-                && reservation.getEpoch() <= context.getLedger().getTasks().getMinimumEpoch();
+                ? reservation.getEpoch() <= context.getLedger().getTasks().getMinimumEpoch()
+                : reservation.getGroupNonce() != context.getLedger().getGroupNonce();
     }
 
     void handleEvictionRefusal(Reservation reservation) {

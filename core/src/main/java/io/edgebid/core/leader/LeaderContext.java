@@ -7,6 +7,7 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -52,7 +53,9 @@ public final class LeaderContext {
     private long totalSyncNanos;
     private long nextCommitNanos = Timing.NEVER;
     private long lastId;
+    private long committedRecordCount;
     private boolean reconciling;
+    private boolean awaitingPeers;
 
     public LeaderContext(
             NodeId node, Directory directory, Ledger committedLedger, RandomGenerator random, long nowNanos) {
@@ -60,6 +63,7 @@ public final class LeaderContext {
         this.directory = directory;
         this.site = directory.getSite(node.site()).padMachines(committedLedger.countMachineIndexes(node.site()));
         this.ledger = committedLedger.copy(site);
+        this.committedRecordCount = ledger.getPosition().getRecordCount();
         this.random = random;
         this.startNanos = nowNanos;
         this.nowNanos = nowNanos;
@@ -122,6 +126,22 @@ public final class LeaderContext {
 
     public void setReconciling(boolean reconciling) {
         this.reconciling = reconciling;
+    }
+
+    /** Returns whether this site has just started, and others may yet report a rollback. None of its tasks may start meanwhile. */
+    public boolean isAwaitingPeers() {
+        return awaitingPeers;
+    }
+
+    public void setAwaitingPeers(boolean awaitingPeers) {
+        this.awaitingPeers = awaitingPeers;
+    }
+
+    /** Returns the position up to which this term's outputs have committed. */
+    public LedgerPosition getCommittedPosition() {
+        return ledger.getPosition().toBuilder()
+                .setRecordCount(committedRecordCount)
+                .build();
     }
 
     /** Returns an id above every id that any leader of this site has generated. */
@@ -199,6 +219,7 @@ public final class LeaderContext {
 
     /** Lets the site messages of a committed output leave with the next envelopes. */
     public void releaseSiteMessages(Output committed) {
+        committedRecordCount = committed.getLedgerRecordCount();
         committed.getSiteMessages().drain((site, messages) -> {
             for (SiteMessage message : messages) {
                 sendableMessages.add(site, message);
@@ -312,6 +333,7 @@ public final class LeaderContext {
         }
         Output taken = output;
         taken.closeEntry();
+        taken.setLedgerRecordCount(ledger.getPosition().getRecordCount());
         output = new Output();
         return taken;
     }

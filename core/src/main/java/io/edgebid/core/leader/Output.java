@@ -22,6 +22,7 @@ public final class Output {
     private final List<NodeFrame> nodeFrames = new ArrayList<>();
     private int openEntryBytes;
     private boolean leadershipRequired;
+    private long ledgerRecordCount;
 
     public List<LedgerBatch> getEntries() {
         return entries;
@@ -38,6 +39,15 @@ public final class Output {
     /** Returns whether a quorum must confirm the leadership first, which committing an entry also does. */
     public boolean isLeadershipRequired() {
         return leadershipRequired;
+    }
+
+    /** Returns the ledger's record count after this output's records. */
+    long getLedgerRecordCount() {
+        return ledgerRecordCount;
+    }
+
+    void setLedgerRecordCount(long count) {
+        ledgerRecordCount = count;
     }
 
     boolean hasRecords() {

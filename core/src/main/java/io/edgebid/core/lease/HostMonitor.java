@@ -26,7 +26,6 @@ final class HostMonitor {
         long contactStartNanos;
         long replyNanos = Timing.NEVER;
         long silenceNanos;
-        long historyId;
         long grantExpiryNanos = Long.MAX_VALUE;
     }
 
@@ -81,26 +80,10 @@ final class HostMonitor {
         }
         state.replyNanos = context.getNowNanos();
         state.silenceNanos = reply.getSilenceNanos();
-        state.historyId = Math.max(state.historyId, reply.getHistoryId());
         if (reply.getRevoked()) {
             state.grantExpiryNanos = Math.min(
                     state.grantExpiryNanos, context.getNowNanos() + Timing.addDrift(reply.getRemainingNanos()));
         }
-    }
-
-    /** Returns whether the witness has lost entries, and has not stored this generation since. */
-    boolean needsConfirmation(Peer witness) {
-        return witness.getHistoryId() != 0 && witness.getHistoryId() > getWitnessState(witness.getId()).historyId;
-    }
-
-    /** Returns the history id with which the current output confirms this generation to the witness, or 0 if none is due. */
-    long confirmHistory(Peer witness) {
-        if (!needsConfirmation(witness)) {
-            return 0;
-        }
-        // A deposed leader would not know of its successor's revocation.
-        context.requireLeadership();
-        return witness.getHistoryId();
     }
 
     boolean isSuspected() {

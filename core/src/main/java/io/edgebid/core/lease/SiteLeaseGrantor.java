@@ -3,6 +3,8 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseGrant;
@@ -123,6 +125,9 @@ public final class SiteLeaseGrantor {
                                 ? generation.getOriginLeaseId()
                                 : 0)
                 .addAllWitnesses(generation.getWitnessesList())
+                .addAllWitnessNonces(generation.getWitnessesList().stream()
+                        .map(witness -> peers.getPeer(witness).getGroupNonce())
+                        .toList())
                 .setWitnessVersion(generation.getWitnessVersion())
                 .build();
     }
@@ -171,6 +176,7 @@ public final class SiteLeaseGrantor {
         hostsAwaitingRenewal.forEach(this::sendGrant);
         hostsAwaitingRenewal.clear();
         endOriginLeases(listener);
+        context.getLedger().listGrantedGenerations().forEach(this::storeRemovedWitnesses);
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
             String host = generation.getSite();
             HostMonitor monitor = getMonitor(host);
@@ -182,7 +188,7 @@ public final class SiteLeaseGrantor {
             if (generation.getRevoked()) {
                 continueRevocation(generation, listener);
             } else if (!monitor.isSuspected() || !context.getLedger().getTasks().hasTasksAt(host)) {
-                confirmGeneration(generation);
+                queryUnprobedWitnesses(generation);
                 witnessSelector.reviseWitnesses(generation);
             } else if (monitor.isRevocationJustified(generation)) {
                 askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true)));
@@ -207,6 +213,7 @@ public final class SiteLeaseGrantor {
                 witnessSelector.reviseWitnesses(generation);
             }
         }
+        context.getLedger().listGrantedGenerations().forEach(this::storeRemovedWitnesses);
     }
 
     /** Returns whether an operator has declared the site stopped in this term, and it has been silent since. */
@@ -232,15 +239,36 @@ public final class SiteLeaseGrantor {
     }
 
     /** The directory alone does not show that a site is gone for good, since a newer one may have added it. */
-    private boolean isDeleted(String site) {
-        return !context.getDirectory().containsSite(site) && isRemoved(site);
+    private boolean isDeleted(Generation generation, String witness) {
+        return !context.getDirectory().containsSite(witness) && isRemovedWitness(generation, witness);
     }
 
-    /** Tells each witness that has lost entries that the generation is still in force. */
-    private void confirmGeneration(Generation generation) {
-        HostMonitor monitor = getMonitor(generation.getSite());
-        if (generation.getWitnessesList().stream().map(peers::getPeer).anyMatch(monitor::needsConfirmation)
-                && monitor.tryStartQuery()) {
+    /** A removal in an earlier term counts until this leader hears the witness. */
+    private boolean isRemovedWitness(Generation generation, String witness) {
+        return isRemoved(witness)
+                || (generation.getRemovedWitnessesList().contains(witness)
+                        && peers.getPeer(witness).getReceiptNanos() == Timing.NEVER);
+    }
+
+    /** The deletion that follows a removal starts a new term. */
+    private void storeRemovedWitnesses(Generation generation) {
+        List<String> removed = listWitnesses(generation).stream()
+                .filter(witness -> isRemovedWitness(generation, witness))
+                .toList();
+        if (!removed.equals(generation.getRemovedWitnessesList())
+                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            writeGeneration(generation.toBuilder().clearRemovedWitnesses().addAllRemovedWitnesses(removed));
+        }
+    }
+
+    /** Only candidates are probed, and the host needs the group nonce of a witness that has started again. */
+    private void queryUnprobedWitnesses(Generation generation) {
+        if (generation.getWitnessesList().stream()
+                        .map(peers::getPeer)
+                        .anyMatch(witness -> context.getObservedAge(witness.getReceiptNanos()) > Timing.LINK_TIMEOUT
+                                && !peers.getCandidates().contains(witness))
+                && context.getLedger().getTasks().hasTasksAt(generation.getSite())
+                && getMonitor(generation.getSite()).tryStartQuery()) {
             askWitnesses(generation);
         }
     }
@@ -261,7 +289,7 @@ public final class SiteLeaseGrantor {
             return;
         }
         HostMonitor monitor = getMonitor(host);
-        if (monitor.areGrantsOver(generation, this::isDeleted) || monitor.hasHandedOver()) {
+        if (monitor.areGrantsOver(generation, witness -> isDeleted(generation, witness)) || monitor.hasHandedOver()) {
             listener.onLeaseOver(host);
             context.write(LedgerRecord.newBuilder().setRemoveGrantedGenerationSite(host));
             monitorsByHost.remove(host);
@@ -274,9 +302,6 @@ public final class SiteLeaseGrantor {
         for (String witness : listWitnesses(generation)) {
             WitnessRequest.Builder request =
                     WitnessRequest.newBuilder().setLease(toLeaseId(generation)).setRevoke(generation.getRevoked());
-            if (!generation.getRevoked()) {
-                request.setHistoryId(getMonitor(generation.getSite()).confirmHistory(peers.getPeer(witness)));
-            }
             context.send(witness, SiteMessage.newBuilder().setWitnessRequest(request));
         }
     }

@@ -2,6 +2,7 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Confirm;
@@ -14,12 +15,14 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host's side of the site leases: renews each with its origin or, failing that, with most of its witnesses. A grant
@@ -169,13 +172,21 @@ public final class SiteLeaseHolder {
             }
             renewal.requestNanos = context.getNowNanos();
             if (age >= WITNESS_AGE) {
-                generation
-                        .getWitnessesList()
-                        .forEach(witness ->
-                                context.send(witness, SiteMessage.newBuilder().setLeaseRequest(request)));
+                askWitnesses(generation, request);
             }
             addStatuses(request, renewal, reservations.listHosted(origin), describe);
             context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request));
+        }
+    }
+
+    private void askWitnesses(Generation generation, LeaseRequest.Builder request) {
+        for (int index = 0; index < generation.getWitnessesCount(); index++) {
+            LeaseRequest.Builder copy = request.clone();
+            if (index < generation.getWitnessNoncesCount()) {
+                copy.setWitnessNonce(generation.getWitnessNonces(index));
+            }
+            context.send(
+                    generation.getWitnesses(index), SiteMessage.newBuilder().setLeaseRequest(copy));
         }
     }
 
@@ -214,15 +225,34 @@ public final class SiteLeaseHolder {
                         ? Long.compare(lease.getGenerationId(), stored.getId())
                         : Integer.compare(grant.getWitnessVersion(), stored.getWitnessVersion());
         // A lower one that was granted after the row was stored is no delayed message: the origin has lost its disks.
-        if (order > 0 || (order < 0 && startNanos > renewal.storedNanos)) {
-            renewal.storedNanos = context.getNowNanos();
-            context.write(LedgerRecord.newBuilder()
-                    .setPutHeldGeneration(Generation.newBuilder()
-                            .setSite(lease.getOrigin())
-                            .setId(lease.getGenerationId())
-                            .addAllWitnesses(grant.getWitnessesList())
-                            .setWitnessVersion(grant.getWitnessVersion())));
+        if (order <= 0 && startNanos <= renewal.storedNanos) {
+            return;
         }
+        Generation.Builder generation = Generation.newBuilder()
+                .setSite(lease.getOrigin())
+                .setId(lease.getGenerationId())
+                .addAllWitnesses(grant.getWitnessesList())
+                .setWitnessVersion(grant.getWitnessVersion());
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            generation.addAllWitnessNonces(mergeNonces(grant, order == 0 ? stored : null));
+        }
+        if (!generation.build().equals(stored)) {
+            renewal.storedNanos = context.getNowNanos();
+            context.write(LedgerRecord.newBuilder().setPutHeldGeneration(generation));
+        }
+    }
+
+    /** Keeps the nonce of a witness that the origin's current leader has not heard. */
+    private static List<Long> mergeNonces(LeaseGrant grant, @Nullable Generation stored) {
+        List<Long> nonces = new ArrayList<>(grant.getWitnessNoncesList());
+        for (int index = 0;
+                stored != null && index < Math.min(nonces.size(), stored.getWitnessNoncesCount());
+                index++) {
+            if (nonces.get(index) == 0) {
+                nonces.set(index, stored.getWitnessNonces(index));
+            }
+        }
+        return nonces;
     }
 
     private Renewal getRenewal(String origin) {

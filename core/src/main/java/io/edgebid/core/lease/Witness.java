@@ -1,22 +1,23 @@
 package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.model.Formats;
+import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.WitnessReply;
 import io.edgebid.core.proto.WitnessRequest;
-import io.edgebid.core.proto.WitnessedLease;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Grants site leases in an origin's absence, for any generation that this site has not durably revoked. A site that has lost
- * entries may have forgotten a revocation, so it grants only what the origin has confirmed since.
+ * Grants site leases in an origin's absence, for any generation that this site has not durably revoked. A site that has started
+ * again may have lost a revocation with its disks. So it grants only to a host that quotes the nonce of its current group of
+ * voters, which the host gets from an origin that has heard that group and has not revoked.
  */
 public final class Witness {
     private record SitePair(String origin, String host) {
@@ -32,12 +33,12 @@ public final class Witness {
         this.context = context;
     }
 
-    public void handleLeaseRequest(Peer host, LeaseId lease) {
+    public void handleLeaseRequest(Peer host, LeaseRequest request) {
+        LeaseId lease = request.getLease();
         if (!lease.getHost().equals(host.getId())
                 || !context.getDirectory().containsSite(lease.getOrigin())
                 || context.getLedger().isRevoked(lease)
-                || context.getLedger().getWitnessedHistoryId(lease)
-                        != context.getLedger().getHistoryId()) {
+                || mayHaveLostRevocation(request)) {
             return;
         }
         grantNanos.put(SitePair.of(lease), context.getNowNanos());
@@ -46,6 +47,13 @@ public final class Witness {
                 host.getId(),
                 SiteMessage.newBuilder()
                         .setLeaseGrant(LeaseGrant.newBuilder().setLease(lease).setStart(host.getLatestTime())));
+    }
+
+    /** While one of the three sites has a ledger format before 5 there is no nonce, and only a known loss counts. */
+    private boolean mayHaveLostRevocation(LeaseRequest request) {
+        Ledger ledger = context.getLedger();
+        return (request.hasWitnessNonce() && request.getWitnessNonce() != ledger.getGroupNonce())
+                || (request.getWitnessNonce() == 0 && ledger.getHistoryId() != 0);
     }
 
     public void handleWitnessRequest(String origin, WitnessRequest request) {
@@ -57,13 +65,6 @@ public final class Witness {
         if (request.getRevoke() && !context.getLedger().isRevoked(lease)) {
             context.write(LedgerRecord.newBuilder().setPutRevocation(lease));
         }
-        if (request.getHistoryId() == context.getLedger().getHistoryId()
-                && request.getHistoryId() != context.getLedger().getWitnessedHistoryId(lease)
-                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            context.write(LedgerRecord.newBuilder()
-                    .setPutWitnessedLease(
-                            WitnessedLease.newBuilder().setLease(lease).setHistoryId(request.getHistoryId())));
-        }
         // An earlier leader may have granted until this term began.
         long lastGrantNanos = grantNanos.getOrDefault(SitePair.of(lease), context.getStartNanos());
         context.send(
@@ -72,7 +73,6 @@ public final class Witness {
                         .setWitnessReply(WitnessReply.newBuilder()
                                 .setLease(lease)
                                 .setSilenceNanos(context.getObservedAge(lastGrantNanos))
-                                .setHistoryId(context.getLedger().getWitnessedHistoryId(lease))
                                 .setRevoked(context.getLedger().isRevoked(lease))
                                 .setRemainingNanos(Math.max(
                                         0, Timing.addDrift(Timing.SITE_LEASE) - context.getAge(lastGrantNanos)))));

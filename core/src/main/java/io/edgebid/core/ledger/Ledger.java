@@ -11,6 +11,7 @@ import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
 import io.edgebid.core.proto.ProcessNodes;
@@ -18,7 +19,6 @@ import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.RowBlockHeader;
-import io.edgebid.core.proto.WitnessedLease;
 import io.edgebid.core.proto.WorkerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +54,7 @@ public final class Ledger {
         void accept(LedgerRecord.Builder record, long timeNanos);
     }
 
+    private final String siteId;
     private final Consumer<CapacityChange> changeListener;
     private final Capacity capacity;
     private final ReservationTable reservations;
@@ -65,7 +66,6 @@ public final class Ledger {
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
-    private final Map<List<String>, WitnessedLease> witnessedLeases = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
     private final Map<Long, LateResult> lateResultsByExecutionId = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
@@ -74,7 +74,10 @@ public final class Ledger {
     private long term;
     private long minimumTerm;
     private long groupEpoch;
-    private long reconciledGroupEpoch;
+    private long groupNonce;
+    private long recordCount;
+    private LedgerPosition groupStart;
+    private boolean rollbackDetected;
     private long changeCount;
     private boolean loading = true;
 
@@ -82,6 +85,7 @@ public final class Ledger {
     private long latestNanos = Timing.NEVER;
 
     private Ledger(Site site, LedgerSnapshot counters, Consumer<CapacityChange> changeListener) {
+        this.siteId = site.id();
         this.changeListener = changeListener;
         this.capacity = new Capacity(site);
         this.tasks = new TaskTable(site.id(), counters.getEpochFloor(), blobs);
@@ -92,7 +96,10 @@ public final class Ledger {
         this.term = counters.getTerm();
         this.minimumTerm = counters.getMinimumTerm();
         this.groupEpoch = counters.getGroupEpoch();
-        this.reconciledGroupEpoch = counters.getReconciledGroupEpoch();
+        this.groupNonce = counters.getGroupNonce();
+        this.recordCount = counters.getRecordCount();
+        this.groupStart = counters.getGroupStart();
+        this.rollbackDetected = counters.getRollbackDetected();
         this.changeCount = counters.getChangeCount();
     }
 
@@ -130,6 +137,10 @@ public final class Ledger {
     }
 
     public void startTerm(long newGroupEpoch) {
+        if (newGroupEpoch != groupEpoch && hasFormat(Formats.RELEASE_0_5)) {
+            groupStart = getPosition();
+            groupNonce = 0;
+        }
         term = Math.max(Math.max(term, minimumTerm), GroupEpochs.getHistoryId(newGroupEpoch))
                 + (newGroupEpoch == groupEpoch ? 1 : RECOVERY_TERM_GAP);
         groupEpoch = newGroupEpoch;
@@ -142,6 +153,9 @@ public final class Ledger {
 
     public void apply(LedgerRecord record, long timeNanos) {
         latestNanos = Math.max(latestNanos, timeNanos);
+        if (!loading && hasFormat(Formats.RELEASE_0_5)) {
+            recordCount++;
+        }
         switch (record.getChangeCase()) {
             case PUT_RESERVATION -> reservations.put(record.getPutReservation(), timeNanos);
             case REMOVE_RESERVATION_HOLD_ID -> reservations.remove(record.getRemoveReservationHoldId());
@@ -167,11 +181,13 @@ public final class Ledger {
             case PUT_HELD_GENERATION ->
                 heldGenerations.put(record.getPutHeldGeneration().getSite(), record.getPutHeldGeneration());
             case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
-            case PUT_WITNESSED_LEASE ->
-                witnessedLeases.put(
-                        toSitePair(record.getPutWitnessedLease().getLease()), record.getPutWitnessedLease());
-            case PUT_RECONCILED_GROUP_EPOCH -> reconciledGroupEpoch = record.getPutReconciledGroupEpoch();
-            case PUT_GROUP_NONCE, PUT_ROLLBACK_DETECTED -> {}
+            case PUT_WITNESSED_LEASE, PUT_RECONCILED_GROUP_EPOCH -> {}
+            case PUT_GROUP_NONCE -> groupNonce = record.getPutGroupNonce();
+            case PUT_ROLLBACK_DETECTED -> {
+                rollbackDetected = record.getPutRollbackDetected();
+                // One reconciliation covers whatever this group of voters lacks.
+                groupStart = LedgerPosition.newBuilder().setTerm(Long.MAX_VALUE).build();
+            }
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
@@ -216,7 +232,37 @@ public final class Ledger {
 
     /** Returns whether entries may have been lost, and no leader has yet waited out the executions that they named. */
     public boolean mayLackEntries() {
-        return getHistoryId() != GroupEpochs.getHistoryId(reconciledGroupEpoch);
+        return rollbackDetected || (getHistoryId() != 0 && !isRevoked(createHistoryLease()));
+    }
+
+    /**
+     * Returns a lease of this site to itself, whose revocation records that the current history is reconciled. Every ledger
+     * format can store that.
+     */
+    public LeaseId createHistoryLease() {
+        return LeaseId.newBuilder()
+                .setOrigin(siteId)
+                .setHost(siteId)
+                .setGenerationId(getHistoryId())
+                .build();
+    }
+
+    /** Returns the random id of the current group of voters; 0 until a leader with ledger format 5 has drawn it. */
+    public long getGroupNonce() {
+        return groupNonce;
+    }
+
+    public LedgerPosition getPosition() {
+        return LedgerPosition.newBuilder()
+                .setTerm(term)
+                .setRecordCount(recordCount)
+                .setGroupNonce(groupNonce)
+                .build();
+    }
+
+    /** Returns the position at which the current group of voters began, or one above all others once it has reconciled. */
+    public LedgerPosition getGroupStart() {
+        return groupStart;
     }
 
     public CommitteeState getCommitteeState() {
@@ -310,12 +356,6 @@ public final class Ledger {
         return revoked != null && revoked.getGenerationId() >= lease.getGenerationId();
     }
 
-    /** Returns the history in which the origin last confirmed the lease to this site, as a witness; 0 if it never has. */
-    public long getWitnessedHistoryId(LeaseId lease) {
-        WitnessedLease witnessed = witnessedLeases.get(toSitePair(lease));
-        return witnessed != null && witnessed.getLease().equals(lease) ? witnessed.getHistoryId() : 0;
-    }
-
     private void putLateResult(LateResult result) {
         removeLateResult(result.getExecutionId());
         lateResultsByExecutionId.put(result.getExecutionId(), result);
@@ -352,12 +392,17 @@ public final class Ledger {
     }
 
     private LedgerSnapshot.Builder describeCounters() {
-        return LedgerSnapshot.newBuilder()
-                .setFormatVersion(formatVersion)
+        LedgerSnapshot.Builder counters = LedgerSnapshot.newBuilder();
+        if (groupStart.getTerm() != 0) {
+            counters.setGroupStart(groupStart);
+        }
+        return counters.setFormatVersion(formatVersion)
                 .setTerm(term)
                 .setMinimumTerm(minimumTerm)
                 .setGroupEpoch(groupEpoch)
-                .setReconciledGroupEpoch(reconciledGroupEpoch)
+                .setGroupNonce(groupNonce)
+                .setRecordCount(recordCount)
+                .setRollbackDetected(rollbackDetected)
                 .setChangeCount(changeCount)
                 .setEventHorizon(events.getHorizon())
                 .setMinimumEpoch(tasks.getMinimumEpoch())
@@ -390,9 +435,6 @@ public final class Ledger {
         heldGenerations
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutHeldGeneration(row)));
-        witnessedLeases
-                .values()
-                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutWitnessedLease(row)));
         revocations
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutRevocation(row)));

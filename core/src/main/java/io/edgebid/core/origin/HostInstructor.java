@@ -101,9 +101,9 @@ final class HostInstructor {
         return context.isLocal(site) || peers.getPeer(site).hasFormat(formatVersion);
     }
 
-    /** No task starts anywhere without this message, so it waits while this site reconciles. */
+    /** No task starts anywhere without this message, so it waits while this site may have forgotten an execution. */
     void sendConfirm(TaskRecord task) {
-        if (context.isReconciling()) {
+        if (context.isReconciling() || context.isAwaitingPeers()) {
             return;
         }
         String host = task.getPlacement().getSite();

@@ -84,8 +84,10 @@ public final class EnvelopeRouter {
                 .setLeader(context.getNode().index())
                 .addAllVoters(voters.get())
                 .setFormatVersion(context.getLedger().getFormatVersion())
-                .setHistoryId(context.getLedger().getHistoryId())
                 .setRadiusNanos(peers.getOwnRadiusNanos());
+        if (context.getLedger().getGroupNonce() != 0) {
+            header.setPosition(context.getCommittedPosition());
+        }
         messages.drain((site, siteMessages) -> {
             context.setTime(clock.getAsLong());
             header.setSent(LeaderTime.newBuilder()
@@ -149,6 +151,9 @@ public final class EnvelopeRouter {
         }
         if (peer.getReceiptNanos() != Timing.NEVER) {
             envelope.setEcho(peer.getLatestTime()).setEchoDelayNanos(context.getAge(peer.getReceiptNanos()));
+        }
+        if (peer.getPositions().getEarlier().getTerm() != 0) {
+            envelope.setEarlierPosition(peer.getPositions().getEarlier());
         }
         envelope.setSequenceNumber(peer.takeSequenceNumber()).setGapSeen(peer.hasRecentGap(context.getNowNanos()));
         sink.send(

@@ -5,6 +5,7 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.ModelSupport;
+import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
@@ -19,13 +20,14 @@ public final class Peer {
     private final boolean inOwnDistrict;
     private final long declaredSlots;
     private final RttEstimator rtt = new RttEstimator();
+    private final HeardPositions positions = new HeardPositions();
     private @Nullable LoadEstimate load;
     private @Nullable ModelSupport models;
     private List<Integer> voters;
     private int leader;
     private long radiusNanos;
     private int formatVersion;
-    private long historyId;
+    private long groupNonce;
     private long echoTerm;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
     private long receiptNanos = Timing.NEVER;
@@ -98,14 +100,25 @@ public final class Peer {
         return formatVersion >= version;
     }
 
-    /** Returns 0 unless the site has said that it has lost entries, as in a restore. */
-    public long getHistoryId() {
-        return historyId;
+    /** Returns the id of the site's group of voters; 0 if it has not stated one. */
+    public long getGroupNonce() {
+        return groupNonce;
     }
 
     /** Returns the latest term of this site that the peer has heard. */
     public long getEchoTerm() {
         return echoTerm;
+    }
+
+    HeardPositions getPositions() {
+        return positions;
+    }
+
+    /** Takes the positions that an earlier leader of this site has heard. */
+    void inheritPositions(PeerSummary summary) {
+        positions.recordPosition(summary.getEarlierPosition());
+        positions.recordPosition(summary.getPosition());
+        groupNonce = summary.getPosition().getGroupNonce();
     }
 
     int getFormatVersion() {
@@ -174,6 +187,7 @@ public final class Peer {
 
     /** Takes the routing and load from the envelope, unless a newer one has arrived. Returns whether it did. */
     boolean update(SiteEnvelope envelope, long nowNanos) {
+        positions.recordPosition(envelope.getPosition());
         LeaderTime sent = envelope.getSent();
         boolean newer = nowNanos - receiptNanos > LEADER_RETENTION
                 || (sent.getTerm() == latestTime.getTerm()
@@ -186,7 +200,7 @@ public final class Peer {
             receivedSequenceNumber = 0;
             gapReported = envelope.getGapSeen();
             formatVersion = envelope.getFormatVersion();
-            historyId = envelope.getHistoryId();
+            groupNonce = envelope.getPosition().getGroupNonce();
             echoTerm = envelope.getEcho().getTerm();
             radiusNanos = envelope.getRadiusNanos();
             latestTime = sent;

@@ -36,6 +36,7 @@ public final class PeerTable {
                 Peer peer = getPeer(summary.getSite());
                 peer.setRoute(summary.getLeader(), summary.getVotersList());
                 peer.setFormatVersion(summary.getFormatVersion());
+                peer.inheritPositions(summary);
                 peer.getRtt().importWindowMicros(summary.getRttSamplesMicrosList());
                 if (summary.getCandidate()) {
                     candidates.add(peer);
@@ -105,6 +106,8 @@ public final class PeerTable {
                         .addAllVoters(peer.getVoters())
                         .addAllRttSamplesMicros(peer.getRtt().exportWindowMicros())
                         .setFormatVersion(peer.getFormatVersion())
+                        .setPosition(peer.getPositions().getCurrent())
+                        .setEarlierPosition(peer.getPositions().getEarlier())
                         .setCandidate(candidateSet.contains(peer))
                         .build())
                 .toList();

@@ -53,7 +53,16 @@ abstract class AbstractRepairTest {
     }
 
     void restartSite(String site) {
-        city.listNodes(site).forEach(node -> node.restart(DiskState.INTACT));
+        restartSite(site, DiskState.INTACT);
+    }
+
+    void restartSite(String site, DiskState diskState) {
+        city.listNodes(site).forEach(node -> node.restart(diskState));
+    }
+
+    /** Saves every disk of the site for a restart with {@link DiskState#STALE}. */
+    void takeSnapshot(String site) {
+        city.listNodes(site).forEach(SimulatedNode::backUpDisk);
     }
 
     void restoreSite(String site) throws IOException {

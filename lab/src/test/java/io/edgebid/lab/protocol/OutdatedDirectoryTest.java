@@ -113,9 +113,6 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a removal is not stored, so it must be repeated after the deletion",
-            withExceptions = AssertionError.class)
     void deletingARemovedWitnessRestartsTheTasksOfADeadHost() {
         startCity(WITNESS);
         submitToHost();
@@ -125,6 +122,57 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
 
         deleteSite(WITNESS, ORIGIN);
         city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @Test
+    void removalOfAWitnessThatIsHeardAgainNoLongerCounts() {
+        startCity(WITNESS);
+        submitToHost();
+        city.cutLink(ORIGIN, WITNESS);
+        city.advanceMillis(8000);
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(3000);
+        removeSite(WITNESS, ORIGIN);
+        city.healCuts();
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(1000);
+
+        deleteSite(WITNESS, ORIGIN);
+        city.advanceMillis(30_000);
+
+        assertExecutionsInTurn(HOST);
+    }
+
+    /** The host was down while the origin was removed and deleted. */
+    @Test
+    void removingADeletedOriginFreesWhatItsHostKeeps() {
+        startCity(WITNESS);
+        submitToHost();
+        stopSite(ORIGIN);
+        deleteSite(ORIGIN, HOST);
+        city.advanceMillis(8000);
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+
+        removeSite(ORIGIN, HOST);
+        city.advanceMillis(2000);
+
+        assertThat(city.listRunningSites(TASK)).isEmpty();
+        assertThat(city.getSite(HOST).getCommitted().getAcceleratorSlots()).isZero();
+    }
+
+    @Test
+    void leaseOfASmallCityGetsThreeWitnessesOnceTheCityHasGrown() {
+        startCity(WITNESS, "second", "third");
+        replaceDirectory(List.of("second", "third"), ORIGIN);
+        city.advanceMillis(5000);
+        submitToHost();
+        replaceDirectory(List.of(), ORIGIN);
+        city.advanceMillis(5000);
+
+        List.of(HOST, WITNESS).forEach(site -> city.listNodes(site).forEach(SimulatedNode::cutPower));
+        city.advanceMillis(6000);
 
         assertExecutionsInTurn(HOST, ORIGIN);
     }
@@ -153,8 +201,12 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
     }
 
     private void deleteSite(String deletedSite, String... informedSites) {
+        replaceDirectory(List.of(deletedSite), informedSites);
+    }
+
+    private void replaceDirectory(List<String> omittedSites, String... informedSites) {
         Directory directory = new Directory(city.getSimulation().getDirectory().getSites().stream()
-                .filter(site -> !site.id().equals(deletedSite))
+                .filter(site -> !omittedSites.contains(site.id()))
                 .toList());
         for (String site : informedSites) {
             city.listNodes(site).forEach(node -> node.replaceDirectory(directory));

@@ -4,9 +4,9 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.NodeHealth;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
-import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that has lost entries starts no task beside an execution that it has forgotten. */
 class ReconciliationTest extends AbstractRepairTest {
@@ -252,47 +251,27 @@ class ReconciliationTest extends AbstractRepairTest {
         assertExecutionsInTurn(HOST, ORIGIN);
     }
 
+    /** A site with a voter of release 0.4.0 keeps that release's ledger format. */
     @Test
-    @ExpectedToFail(
-            value = "Known issue: no node recognizes a rollback of whole disks without the mark",
-            withExceptions = AssertionError.class)
-    void rollbackWithoutAMarkStartsNothingBesideATaskThatHasMoved() {
-        startCity(WITNESS);
-        city.submitTask(ORIGIN, createTask(TASK));
-        city.advanceMillis(2000);
-        city.listNodes(ORIGIN).forEach(SimulatedNode::backUpDisk);
-        city.offloadTask(ORIGIN, TASK);
-        city.advanceMillis(4000);
-        city.cutLink(ORIGIN, HOST);
+    void siteWithAnOlderLedgerFormatKeepsItsGuestsAtFailoversAfterAForcedRecovery() {
+        city = CityFixture.builder()
+                .addSites(ORIGIN, HOST, WITNESS)
+                .limitLedgerFormat(HOST, Formats.RELEASE_0_4)
+                .startCity();
+        recoverFromLastVoter(HOST);
+        List.of(0, 1).forEach(index -> city.getNode(HOST, index).restart(DiskState.INTACT));
+        city.advanceMillis(15_000);
+        submitToHost();
 
-        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.STALE));
+        city.getLeader(HOST).pause();
+        city.advanceMillis(1000);
+        city.listNodes(HOST).forEach(SimulatedNode::resume);
         city.advanceMillis(15_000);
 
-        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        assertExecutionsInTurn(HOST);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a host cannot raise a guest's epoch without its origin",
-            withExceptions = AssertionError.class)
-    void guestTokensRiseThroughARollbackOfTheirHostWithoutAMark() {
-        startCity(WITNESS);
-        submitToHost();
-        stopSite(ORIGIN);
-        city.listNodes(HOST).forEach(SimulatedNode::backUpDisk);
-        restartSite(HOST);
-        city.advanceMillis(10_000);
-
-        city.listNodes(HOST).forEach(node -> node.restart(DiskState.STALE));
-        city.advanceMillis(10_000);
-
-        assertThat(city.listExecutions(TASK)).map(Execution::fencingToken).doesNotHaveDuplicates();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a host and its witness that were both removed do not know that",
-            withExceptions = AssertionError.class)
     void removedSitesThatReturnBehindACutRunNothing() throws IOException {
         startCity(WITNESS);
         moveTaskAfterBackup();
@@ -305,7 +284,7 @@ class ReconciliationTest extends AbstractRepairTest {
         List.of(HOST, WITNESS).forEach(this::restartSite);
         city.advanceMillis(15_000);
 
-        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
     }
 
     private void recoverFromLastVoter(String site) {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,13 +36,15 @@ class RestoreTest {
     private CityFixture city;
     private SplittableRandom random;
 
-    static IntStream listSeeds() {
-        return IntStream.rangeClosed(1, Integer.getInteger("seedCount", 8));
+    static Stream<Arguments> listCases() {
+        return IntStream.rangeClosed(1, Integer.getInteger("seedCount", 8))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
     }
 
     @ParameterizedTest
-    @MethodSource("listSeeds")
-    void tokensRiseAndEveryTaskOfTheBackupRunsOnce(int seed) throws IOException {
+    @MethodSource("listCases")
+    void tokensRiseAndEveryTaskOfTheBackupRunsOnce(int seed, boolean cutsLink) throws IOException {
         startCity(seed);
         moveTasks();
         city.listNodes(RESTORED).forEach(SimulatedNode::backUpDisk);
@@ -55,7 +58,7 @@ class RestoreTest {
             interruptSite(SITES.get(random.nextInt(SITES.size())));
             moveTasks();
 
-            restoreSite(removesSite);
+            restoreSite(removesSite, cutsLink);
 
             assertThat(city.listRunningSites(lostTask)).isEmpty();
             assertEveryTaskRuns();
@@ -78,8 +81,9 @@ class RestoreTest {
     }
 
     /** The backup has moves that are prepared at the site, from it, and for it, and all have since ended. */
-    @Test
-    void movesThatWerePreparedInTheBackupLeakNothing() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void movesThatWerePreparedInTheBackupLeakNothing(boolean cutsLink) throws IOException {
         startCity(1);
         city.getSimulation().listNodes().forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(4000)));
         originsByTask.forEach((taskId, origin) -> city.offloadTask(origin, taskId));
@@ -97,7 +101,7 @@ class RestoreTest {
         city.listNodes(RESTORED).forEach(SimulatedNode::backUpDisk);
         city.advanceMillis(4000);
 
-        restoreSite(false);
+        restoreSite(/* removesSite= */ false, cutsLink);
         city.advanceMillis(10_000);
 
         assertEveryTaskRuns();
@@ -193,7 +197,7 @@ class RestoreTest {
         city.advanceMillis(12_000);
     }
 
-    private void restoreSite(boolean removesSite) throws IOException {
+    private void restoreSite(boolean removesSite, boolean cutsLink) throws IOException {
         city.listNodes(RESTORED).forEach(SimulatedNode::cutPower);
         city.advanceMillis(removesSite ? 8000 : random.nextInt(8000));
         if (removesSite) {
@@ -204,15 +208,19 @@ class RestoreTest {
                         .isTrue();
             }
         }
-        // Any pair of the sites may be an origin and its host, with the restored one as either or as their witness.
-        int cutIndex = random.nextInt(SITES.size());
-        city.cutLink(SITES.get(cutIndex), SITES.get((cutIndex + 1) % SITES.size()));
-        city.advanceMillis(random.nextInt(12_000));
+        if (cutsLink) {
+            // Any pair of the sites may be an origin and its host, with the restored one as either or as their witness.
+            int cutIndex = random.nextInt(SITES.size());
+            city.cutLink(SITES.get(cutIndex), SITES.get((cutIndex + 1) % SITES.size()));
+            city.advanceMillis(random.nextInt(12_000));
+        }
         for (SimulatedNode node : city.listNodes(RESTORED)) {
             node.restoreBackup();
         }
-        city.advanceMillis(random.nextInt(20_000));
-        city.healCuts();
+        if (cutsLink) {
+            city.advanceMillis(random.nextInt(20_000));
+            city.healCuts();
+        }
         city.advanceMillis(20_000);
     }
 

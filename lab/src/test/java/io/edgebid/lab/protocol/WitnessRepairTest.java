@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease keeps a task at one site while its witnesses are removed, restored and lost. */
 class WitnessRepairTest extends AbstractRepairTest {
@@ -88,19 +88,38 @@ class WitnessRepairTest extends AbstractRepairTest {
         assertExecutionsInTurn(HOST, ORIGIN);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a site with only empty disks cannot be told from a new one",
-            withExceptions = AssertionError.class)
-    void emptiedWitnessRenewsNoLeaseThatItHadRevoked() {
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY", "STALE"})
+    void witnessThatLostItsDisksRenewsNoLeaseThatItHadRevoked(DiskState diskState) {
         startCity(WITNESS);
         submitToHost();
+        takeSnapshot(WITNESS);
         revokeLease();
 
-        city.listNodes(WITNESS).forEach(node -> node.restart(DiskState.EMPTY));
+        restartSite(WITNESS, diskState);
         city.advanceMillis(20_000);
 
-        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @Test
+    void restartedWitnessRenewsALeaseThroughFailoversOfTheOriginAndTheHost() {
+        startCity(WITNESS);
+        submitToHost();
+        restartSite(WITNESS);
+        city.advanceMillis(3000);
+        city.cutLink(ORIGIN, WITNESS);
+        city.getLeader(ORIGIN).cutPower();
+        city.advanceMillis(3000);
+
+        stopSite(ORIGIN);
+        city.getLeader(HOST).pause();
+        city.advanceMillis(1000);
+        city.listNodes(HOST).forEach(SimulatedNode::resume);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+        assertExecutionsInTurn(HOST);
     }
 
     @Test

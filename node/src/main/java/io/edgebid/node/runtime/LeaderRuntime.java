@@ -17,9 +17,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Drives the controller for one term. This is the one place that holds messages back until their records commit. */
 final class LeaderRuntime {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRuntime.class);
+
     /** While this many outputs are committing, further decisions accumulate into the next one: group commit. */
     private static final int MAX_COMMITTING_COUNT = 2;
 
@@ -127,6 +131,15 @@ final class LeaderRuntime {
         }
         while (!pendingOutputs.isEmpty() && pendingOutputs.element().incompleteCount == 0) {
             release(pendingOutputs.remove().output);
+        }
+        if (controller.hasDetectedRollback() && replica.getLedger().mayLackEntries()) {
+            LOGGER.warn(
+                    "another site has heard of entries that site {} lacks, so its disks were rolled back or emptied: it"
+                            + " serves nothing until the executions that it has forgotten have stopped",
+                    context.getSiteId());
+            close();
+            log.restartTerm();
+            return;
         }
         controller.takeImmediateFrames().forEach(this::sendFrame);
         controller.sendEnvelopes(this::sendEnvelope, loop::nanoTime);

@@ -1,0 +1,209 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A whole site starts on rolled-back or empty disks without the mark of a restore, which it cannot tell from a restart. */
+class RollbackTest extends AbstractRepairTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void originStartsNothingBesideATaskThatHasMoved(boolean hostReachable) {
+        moveTaskAfterSnapshot();
+        if (!hostReachable) {
+            city.cutLink(ORIGIN, HOST);
+        }
+
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void originHearsOfItsRollbackFromANewLeaderThatRepliesLate() {
+        moveTaskAfterSnapshot();
+        stopSite(ORIGIN);
+        city.getLeader(WITNESS).cutPower();
+        city.cutLink(ORIGIN, HOST);
+        city.setRoundTrip(ORIGIN, WITNESS, 300);
+        city.advanceMillis(2000);
+
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(20_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    /** An orderly stop releases the worker leases, so the restarted origin need not wait for them. */
+    @Test
+    void originWaitsForItsPeersBeforeItStartsATask() {
+        startCity(WITNESS);
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.partitionSites(ORIGIN);
+        city.listNodes(ORIGIN).forEach(node -> node.shutDown(0));
+        city.advanceMillis(5000);
+        city.healCuts();
+        takeSnapshot(ORIGIN);
+        restartSite(ORIGIN);
+        city.advanceMillis(8000);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        city.partitionSites(ORIGIN);
+
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(2000);
+        city.healCuts();
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a site that reaches no other one cannot tell a rollback from a restart",
+            withExceptions = AssertionError.class)
+    void originThatIsCutOffStartsNothingBesideATaskThatHasMoved() {
+        moveTaskAfterSnapshot();
+        city.partitionSites(ORIGIN);
+
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+    }
+
+    @Test
+    void emptiedOriginStartsATaskAgainOnlyAfterItsForgottenExecution() {
+        startCity(WITNESS);
+        submitToHost();
+        city.cutLink(ORIGIN, HOST);
+
+        restartSite(ORIGIN, DiskState.EMPTY);
+        city.advanceMillis(15_000);
+        city.submitTask(ORIGIN, createTask(TASK));
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @Test
+    void hostRestartsNoGuestThatHasLeft() {
+        startCity(WITNESS);
+        submitToHost();
+        takeSnapshot(HOST);
+        city.recallTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        // Its witness then cannot report the rollback.
+        List.of(HOST, WITNESS).forEach(this::stopSite);
+        restartSite(WITNESS);
+        city.advanceMillis(5000);
+        city.cutLink(ORIGIN, HOST);
+
+        restartSite(HOST, DiskState.STALE);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true})
+    void guestTokensRiseThroughARollbackOfTheirHost(boolean peersRemember) {
+        startCity(WITNESS);
+        submitToHost();
+        takeSnapshot(HOST);
+        restartSite(HOST);
+        city.advanceMillis(10_000);
+
+        if (!peersRemember) {
+            List.of(ORIGIN, WITNESS).forEach(this::restartSite);
+        }
+        restartSite(HOST, DiskState.STALE);
+        city.advanceMillis(20_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        assertExecutionsInTurn(HOST, HOST, city.listRunningSites(TASK).getFirst());
+    }
+
+    @Test
+    void hostRepeatsNoTokenWhileTheOriginIsDown() {
+        startCity(WITNESS);
+        submitToHost();
+        stopSite(ORIGIN);
+        takeSnapshot(HOST);
+        restartSite(HOST);
+        city.advanceMillis(10_000);
+
+        restartSite(HOST, DiskState.STALE);
+        city.advanceMillis(10_000);
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        assertExecutionsInTurn(HOST, city.listRunningSites(TASK).getFirst());
+    }
+
+    /** Each power cut comes at another point of a commit. */
+    @Test
+    void restartsUnderLoadAreNotTakenForRollbacks() {
+        startCity(WITNESS);
+        CityFixture.FrameCapture notices =
+                city.recordFrames(sent -> sent.frame().getLeaderNotice().getReconciling());
+        city.submitTask(ORIGIN, createTask(TASK));
+
+        for (int restartCount = 0; restartCount < 24; restartCount++) {
+            var _ = city.startOffload(ORIGIN, TASK);
+            city.advanceMillis(restartCount * 0.7);
+            String site = restartCount % 2 == 0 ? ORIGIN : HOST;
+            city.listNodes(site).forEach(SimulatedNode::cutPower);
+            restartSite(site);
+            city.advanceMillis(12_000);
+        }
+
+        assertThat(notices.listFrames()).isEmpty();
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        city.assertSafety();
+    }
+
+    @Test
+    void siteThatIsCutOffRestartsItsOwnTasks() {
+        startCity(WITNESS);
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.partitionSites(ORIGIN);
+
+        restartSite(ORIGIN);
+        city.advanceMillis(4000);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN);
+    }
+
+    @Test
+    void restartAfterAReconciledRollbackStopsNothing() {
+        moveTaskAfterSnapshot();
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(15_000);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN, HOST);
+    }
+
+    private void moveTaskAfterSnapshot() {
+        startCity(WITNESS);
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.advanceMillis(2000);
+        takeSnapshot(ORIGIN);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+    }
+}
