@@ -181,7 +181,6 @@ public final class Ledger {
             case PUT_HELD_GENERATION ->
                 heldGenerations.put(record.getPutHeldGeneration().getSite(), record.getPutHeldGeneration());
             case PUT_REVOCATION -> revocations.put(toSitePair(record.getPutRevocation()), record.getPutRevocation());
-            case PUT_WITNESSED_LEASE, PUT_RECONCILED_GROUP_EPOCH -> {}
             case PUT_GROUP_NONCE -> groupNonce = record.getPutGroupNonce();
             case PUT_ROLLBACK_DETECTED -> {
                 rollbackDetected = record.getPutRollbackDetected();
