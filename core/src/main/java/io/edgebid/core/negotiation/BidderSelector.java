@@ -161,8 +161,13 @@ final class BidderSelector {
             growth += peer.getLoad().estimateGrowth(negotiation.resources, context.getNowNanos());
             Offer previous = negotiation.offers.get(peer);
             // After a restart, a site may turn out to be within the limit.
-            if (!peer.getRtt().isMeasured() || (previous != null && previous.getState() != Offer.State.CLOSED)) {
-                worthWaiting |= eligible || !peer.getRtt().isMeasured();
+            if (!peer.getRtt().isMeasured()) {
+                prober.accelerateMeasurement(peer);
+                worthWaiting = true;
+                continue;
+            }
+            if (previous != null && previous.getState() != Offer.State.CLOSED) {
+                worthWaiting |= eligible;
                 continue;
             }
             Likelihood likelihood = classify(negotiation, peer, eligibleCount);

@@ -148,6 +148,14 @@ public final class Prober {
         listeners.add(onSample);
     }
 
+    /** Probes a site that a negotiation cannot ask until it is measured. One probe per tick would outlast the negotiation. */
+    public void accelerateMeasurement(Peer peer) {
+        if (!peers.isSilent(peer)
+                && context.getAge(peer.getProbeNanos()) >= Timing.TICK_INTERVAL / RttEstimator.WINDOW_SIZE) {
+            sendProbe(peer);
+        }
+    }
+
     public void handleProbeReply(Peer peer, Probe reply) {
         peer.setModels(reply.hasModels() ? reply.getModels() : null);
         if (reply.getDemandCount() > 0) {

@@ -398,6 +398,7 @@ class EventTest extends AbstractProtocolTest {
                 .filteredOn(kind -> kind != EventKind.EVENT_KIND_HOST_UNREACHABLE)
                 .startsWith(EVENT_KIND_PLACED, EventKind.EVENT_KIND_PENDING)
                 .containsSubsequence(EventKind.EVENT_KIND_PENDING, EVENT_KIND_PLACED, EventKind.EVENT_KIND_STARTED);
+        assertThat(listEventKinds(TASK)).doesNotContain(EVENT_KIND_REFUSED);
         assertRunningAt(TASK, HOST);
         city.cancelTask(ORIGIN, TASK);
         assertCommittedTaskCount(ORIGIN, 0);

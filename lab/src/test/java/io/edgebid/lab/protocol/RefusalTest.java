@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refusal names its cause and leaves the task as it was. */
 class RefusalTest extends AbstractProtocolTest {
@@ -61,6 +63,24 @@ class RefusalTest extends AbstractProtocolTest {
                         tuple("silent", DECLINE_REASON_NO_REPLY),
                         tuple("shedding", DECLINE_REASON_SHEDDING));
         assertNeverInterrupted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 90})
+    void restartedOriginMeasuresACandidateInTimeForItsFirstRequest(int rttMillis) {
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSites(HOST)
+                .addLink(ORIGIN, HOST, rttMillis)
+                .startCity();
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.INTACT));
+        city.runUntil(
+                () -> city.listNodes(ORIGIN).stream()
+                        .anyMatch(node -> node.getStatus().leader()),
+                5000);
+
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), HOST);
     }
 
     @Test
