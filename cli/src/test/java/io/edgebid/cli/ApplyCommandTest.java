@@ -78,6 +78,7 @@ class ApplyCommandTest {
                     .contains("site b, task pier: allowed_districts");
         }
         assertThat(applyFleet(0, fleet, "")).contains("0 created, 0 updated, 0 cancelled, 3 unchanged");
+        assertThat(commands.runCommand(0, byUrl)).contains("0 cancelled, 2 unchanged");
         assertThat(commands.runCommand(2, byUrl + " --site b")).contains("--url leads to site a");
         assertThat(commands.runCommand(0, byUrl + " --site a")).contains("0 cancelled, 2 unchanged");
     }

@@ -176,6 +176,25 @@ class SiteClientTest {
     }
 
     @Test
+    void startsAtMostOneAttemptEvery300MillisecondsAtALargeSilentSite() throws Exception {
+        URI[] urls = new URI[40];
+        Arrays.fill(urls, first.getUrl());
+        long startNanos = System.nanoTime();
+
+        var answer = createClient(urls).offloadTask("a");
+        while (!answer.isDone()) {
+            long attemptCount = first.countUnreadRequests();
+            assertThat(attemptCount)
+                    .isLessThanOrEqualTo(
+                            1 + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 300);
+            Thread.sleep(10);
+        }
+
+        assertThat(answer.join().outcome()).isEqualTo(Outcome.UNKNOWN);
+        assertThat(first.countUnreadRequests()).isLessThanOrEqualTo(7);
+    }
+
+    @Test
     void findsTheOnlyAnsweringNodeOfALargeSite() throws Exception {
         URI[] urls = new URI[40];
         Arrays.fill(urls, first.getUrl());

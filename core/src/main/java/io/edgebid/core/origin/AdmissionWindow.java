@@ -15,7 +15,7 @@ final class AdmissionWindow {
     private static final int MIN_REQUEST_COUNT = 64;
 
     /** Without processor time to spare, further open requests only delay each other. */
-    private static final int SATURATED_MIN_REQUEST_COUNT = 12;
+    private static final int SATURATED_MIN_REQUEST_COUNT = 10;
 
     /** The window halves at most once in a round of requests, so that a stall does not leave the leader idle. */
     private static final double MAX_DECREASE_PER_REQUEST = 0.5;

@@ -89,7 +89,7 @@ class AdmissionQueueTest {
 
         assertThat(onset).allMatch(request -> request.getWaitMs() < 1_500);
         assertThat(countAdmitted(steady) / 10.0).isBetween(0.98 * capacityPerSecond, 1.02 * capacityPerSecond);
-        assertThat(steady).allMatch(request -> request.getWaitMs() < (request.isAdmitted() ? 550 : 130));
+        assertThat(steady).allMatch(request -> request.getWaitMs() < (request.isAdmitted() ? 450 : 130));
     }
 
     @ParameterizedTest

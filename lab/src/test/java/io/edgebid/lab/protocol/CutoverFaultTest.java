@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault during a preparation costs time, but neither the task's results, the move, its deadline nor capacity. */
 class CutoverFaultTest extends AbstractCutoverTest {
@@ -163,15 +164,39 @@ class CutoverFaultTest extends AbstractCutoverTest {
     }
 
     @Test
-    void onlyWinnerThatKeepsFailingNeverStopsTheTask() {
+    void onlyWinnerThatKeepsFailingIsAskedEverMoreRarelyForADrain() {
+        startReadyTask(createCamera(), HOST);
+        failPreparations(HOST, 100);
+        FrameCapture prepares = city.recordFrames(hasMessage(SiteMessage::hasPrepare));
+
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(60_000);
+        assertExecutionSites(TASK, ORIGIN);
+        assertThat(prepares.listFrames()).hasSizeBetween(2, 9);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setPreparationFailures(_ -> Fault.NEVER));
+
+        assertThat(awaitGapMillis(1, 70_000)).isLessThan(MAX_GAP_MILLIS);
+    }
+
+    /** An acknowledged offload must end within 10 s of a repair at any time, which takes a try every 2 s, and no more. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 700, 1400})
+    void onlyWinnerThatKeepsFailingNeverStopsTheTask(int repairDelayMillis) {
         startReadyTask(createCamera(), HOST);
         failPreparations(HOST, 100);
         FrameCapture prepares = city.recordFrames(hasMessage(SiteMessage::hasPrepare));
 
         city.offloadTask(ORIGIN, TASK);
-        city.advanceMillis(60_000);
-        assertExecutionSites(TASK, ORIGIN);
+        city.advanceMillis(4000);
+        assertThat(prepares.listFrames()).hasSizeLessThanOrEqualTo(5);
+        for (int elapsedMillis = 4000; elapsedMillis < 60_000; elapsedMillis += 2000) {
+            int previousCount = prepares.listFrames().size();
+            city.advanceMillis(2000);
+            assertThat(prepares.listFrames()).hasSizeLessThanOrEqualTo(previousCount + 1);
+        }
         assertThat(prepares.listFrames()).hasSizeLessThan(33);
+        city.advanceMillis(repairDelayMillis);
+        assertExecutionSites(TASK, ORIGIN);
         city.listNodes(HOST).forEach(node -> node.getProcessModel().setPreparationFailures(_ -> Fault.NEVER));
 
         assertThat(awaitGapMillis(1, 10_000)).isLessThan(MAX_GAP_MILLIS);

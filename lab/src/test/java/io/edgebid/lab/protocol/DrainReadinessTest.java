@@ -52,36 +52,37 @@ class DrainReadinessTest extends AbstractProtocolTest {
     }
 
     @Test
-    void tasksThatWereStillLoadingAreAwaitedAndListedOnceOverdue() {
+    void tasksThatNeverReportReadinessDelayADrainByOneTimeoutPerWave() {
         startCity(new Fault(0, Fault.NEVER));
+        double startMillis = city.getTimeMillis();
 
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
         city.advanceMillis(30_000);
-        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
-                .extracting(DrainView::getRemainingTaskCount, DrainView::getLoadingTaskCount)
-                .containsExactly(6, 2);
+        assertTaskCounts(6, 2, 0);
+        city.advanceMillis(35_000);
+        assertTaskCounts(6, 2, 0);
 
-        city.advanceMillis(70_000);
-        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
-                .extracting(
-                        DrainView::getRemainingTaskCount,
-                        DrainView::getLoadingTaskCount,
-                        DrainView::getBlockedTaskCount)
-                .containsExactly(6, 2, 0);
+        // A wave takes 600 s on a clock that may be 1% off. The last one leaves every task blocked, which ends the
+        // command.
+        for (int wave = 1; wave <= TASK_COUNT / 2; wave++) {
+            city.advanceMillis(startMillis + wave * 594_000 - city.getTimeMillis());
+            assertTaskCounts(TASK_COUNT - 2 * wave, 2 * wave, 2 * wave - 2);
+            city.advanceMillis(startMillis + wave * 607_000 - city.getTimeMillis());
+            int movedCount = Math.min(2 * wave + 2, TASK_COUNT);
+            assertTaskCounts(TASK_COUNT - movedCount, movedCount, 2 * wave);
+        }
+    }
 
-        city.advanceMillis(510_000);
-        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
-                .extracting(
-                        DrainView::getRemainingTaskCount,
-                        DrainView::getLoadingTaskCount,
-                        DrainView::getBlockedTaskCount)
-                .containsExactly(4, 4, 2);
+    @Test
+    void drainOfTasksThatWereStillLoadingEndsAsSoonAsTheyAreReady() {
+        startCity(new Fault(0, Fault.NEVER));
+        injectFault(HOST, Fault.NONE);
 
-        // Every task is then blocked, which ends the command.
-        city.advanceMillis(3 * 610_000);
-        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
-                .extracting(DrainView::getRemainingTaskCount, DrainView::getBlockedTaskCount)
-                .containsExactly(0, TASK_COUNT);
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(35_000);
+
+        assertThat(isDone(DrainRequest.newBuilder())).isTrue();
+        assertThat(countReadyTasks()).isEqualTo(TASK_COUNT);
     }
 
     @Test
@@ -177,6 +178,16 @@ class DrainReadinessTest extends AbstractProtocolTest {
 
     private void injectFault(String site, Fault fault) {
         city.listNodes(site).forEach(node -> node.getProcessModel().setFaults((_, _) -> fault));
+    }
+
+    private void assertTaskCounts(int remainingCount, int loadingCount, int blockedCount) {
+        assertThat(city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder()))
+                .as("at %s ms", city.getTimeMillis())
+                .extracting(
+                        DrainView::getRemainingTaskCount,
+                        DrainView::getLoadingTaskCount,
+                        DrainView::getBlockedTaskCount)
+                .containsExactly(remainingCount, loadingCount, blockedCount);
     }
 
     private boolean isDone(DrainRequest.Builder request) {

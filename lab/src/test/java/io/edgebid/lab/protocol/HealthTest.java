@@ -4,6 +4,9 @@ import static io.edgebid.core.proto.DeclineReason.DECLINE_REASON_QUARANTINED;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_QUARANTINED;
 import static io.edgebid.core.proto.EventKind.EVENT_KIND_QUARANTINE_ENDED;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
@@ -27,8 +30,11 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -284,8 +290,15 @@ class HealthTest extends AbstractProtocolTest {
             // The delays are 0.25 s to 32 s, doubling, wherever it is.
             assertThat(city.listExecutions(id)).hasSize(10);
             assertThat(city.getTask(ORIGIN, id).getFailureCount()).isEqualTo(10);
-            assertThat(city.listExecutions(id).stream().map(Execution::site).distinct())
-                    .hasSizeGreaterThan(1);
+            // Only its first machine gets a second try. Two machines per site bound its tour in a city of any size.
+            Map<String, Set<Integer>> machinesBySite = city.listExecutions(id).stream()
+                    .collect(groupingBy(Execution::site, LinkedHashMap::new, mapping(Execution::machine, toSet())));
+            List<Integer> machineCounts =
+                    machinesBySite.values().stream().map(Set::size).toList();
+            assertThat(machineCounts.stream().mapToInt(count -> count).sum()).isEqualTo(9);
+            assertThat(machineCounts.subList(0, machineCounts.size() - 1))
+                    .isNotEmpty()
+                    .allMatch(count -> count >= 2);
         }
         LongSummaryStatistics lastStartsUs = createIds(TASK, 10).stream()
                 .mapToLong(id -> city.listExecutions(id).getLast().startUs())

@@ -19,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a host tells an origin about a task that cannot produce results. */
 class HostStatusTest extends AbstractProtocolTest {
@@ -83,8 +83,8 @@ class HostStatusTest extends AbstractProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 500})
-    void executionThatItsLeadersShutdownHasStoppedIsNeverReportedReadyAgain(int maxStopMillis) {
+    @CsvSource({"0, false", "500, false", "0, true", "500, true"})
+    void executionThatItsLeadersShutdownHasStoppedIsNeverReportedReadyAgain(int maxStopMillis, boolean evacuates) {
         city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
         SimulatedNode leader = city.getLeader(HOST);
         leader.getProcessModel().setMaxStopNanos(Timing.fromMillis(maxStopMillis));
@@ -96,9 +96,14 @@ class HostStatusTest extends AbstractProtocolTest {
                 .getAnswer()
                 .getFencingToken();
         city.advanceMillis(4000);
+        if (evacuates) {
+            leader.shutDown();
+            // The execution is rightly ready while its new machine prepares.
+            city.runUntil(() -> city.listExecutions(TASK).getFirst().stopReason() != null, 10_000);
+        } else {
+            leader.shutDown(/* evacuationNanos= */ 0);
+        }
         FrameCapture pushed = city.recordFrames(isFrom(HOST).and(hasMessage(SiteMessage::hasStatus)));
-
-        leader.shutDown(/* evacuationNanos= */ 0);
         city.advanceMillis(3000);
 
         assertThat(listStatuses(pushed))

@@ -266,6 +266,20 @@ class LongStopTest extends AbstractLongStopTest {
     }
 
     @Test
+    void shutdownThatEvacuatesKeepsTheLeaseUntilTheTaskHasStopped() {
+        startTaskBesideFreeMachine();
+
+        city.getNode(ORIGIN, WORKER).shutDown();
+        city.runUntil(() -> !city.getNode(ORIGIN, WORKER).isAlive(), STOP_MILLIS + 4000);
+        city.advanceMillis(200);
+
+        assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).containsExactly(Reason.SUSPENDED, null);
+        assertThat(city.listExecutions(TASK).getLast().startUs()
+                        - city.listExecutions(TASK).getFirst().stopUs())
+                .isBetween(0L, 200_000L);
+    }
+
+    @Test
     void shutdownReturnsAQuickTaskWithoutWaitingForASlowOne() {
         city = CityFixture.builder()
                 .addSite(createSiteWithOneWorker(ORIGIN, 2))

@@ -29,6 +29,16 @@ class SaturatedOriginTest extends AbstractProtocolTest {
     }
 
     @Test
+    void refusesAndReleasesTheHoldIfTheBidMissesTheDecisionDeadline() {
+        Answer answer = submitWithDelayedBid(1400, /* saturated= */ true);
+        city.advanceMillis(100);
+
+        assertThat(answer.getReason()).isEqualTo(RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+        assertThat(city.listHolds(HOST)).isEmpty();
+        assertThat(city.listExecutions(TASK)).isEmpty();
+    }
+
+    @Test
     void refusesALateBidThatRevisesAPromptDecline() {
         startCityWithHeldHosts(1);
         runLeader(400, /* saturated= */ true);

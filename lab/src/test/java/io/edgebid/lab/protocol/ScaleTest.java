@@ -61,7 +61,7 @@ class ScaleTest extends AbstractProtocolTest {
         checkPromises();
         double countForScaledBurst = measureMessagesPerRequest(120, 24);
 
-        assertThat(countAt30Sites).isBetween(4.0, 4.75);
+        assertThat(countAt30Sites).isBetween(4.0, 4.5);
         assertThat(countForSameBurst).isBetween(4.0, 4.5);
         // An origin learns which 5 other sites are shedding sooner than which 23, so it gets fewer declines.
         assertThat(countForScaledBurst).isBetween(4.0, countAt30Sites + 0.6);

@@ -8,6 +8,8 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site that is offloading bids for running tasks only if it had ample room to begin with. */
 class SimultaneousOffloadTest extends AbstractProtocolTest {
@@ -23,13 +25,19 @@ class SimultaneousOffloadTest extends AbstractProtocolTest {
         offloadAtEverySite(11).forEach(answer -> assertRefused(answer, REFUSAL_REASON_NO_CAPACITY));
     }
 
-    @Test
-    void roomThatABurstHasFreedIsNotOffered() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roomThatABurstHasFreedIsNotOffered(boolean prepared) {
         city = CityFixture.builder().addSites(ORIGIN, HOST).startCity();
         placeTasks(ORIGIN, ORIGIN, 10, ORIGIN);
         placeTasks(HOST, HOST, 1, HOST);
         for (String taskId : createIds(ORIGIN, 10)) {
-            assertPlaced(city.awaitAnswer(startOffload(taskId, 0)), HOST);
+            assertThat(city.awaitAnswer(prepared ? city.startOffload(ORIGIN, taskId) : startOffload(taskId, 0)))
+                    .extracting(
+                            Answer::getOutcome,
+                            Answer::getSite,
+                            answer -> answer.getStarted() || (prepared && answer.getPreparing()))
+                    .containsExactly(OUTCOME_PLACED, HOST, true);
             city.advanceMillis(250);
         }
 
