@@ -18,7 +18,7 @@ The delay of up to 64 s after moves that restarted their task stays too, since e
 ## Test
 
 `FailedUpdateTest`, `ConcurrentRelocationTest`, `HealthTest.quarantinedMachineTakesNoUpdateOfAWorkingTask`, and random failures and hosts in `UpdatePropertyTest`.
-`CutoverFaultTest.onlyWinnerThatKeepsFailingNeverStopsTheTask` asserted the long delay. It now allows a try every 2 s, and 10 s instead of 70 s for the move.
+`CutoverFaultTest.onlyWinnerThatKeepsFailingNeverStopsTheTask` asserted the long delay. For an acknowledged move it now allows a try every 2 s, and 10 s instead of 70 s for the move.
 
 ## Cost
 

@@ -60,17 +60,23 @@ public record CutoverDeadlines(RunIndex run) {
         return Math.clamp(loadedUs, startUs, startUs + MAX_BACKGROUND_PREPARATION_US);
     }
 
-    /** Returns whether the task's site can have been over its watermark only for lack of a machine that was draining or down. */
+    /** Returns whether the task's site can have been shedding only for lack of the machines that were draining or down. */
     private boolean lacksMachine(TaskTimeline task, Interval moment) {
-        return task.executions().stream()
-                .filter(run::isRunningAtEnd)
+        SpareCapacity capacity = new SpareCapacity(run);
+        return task.findExecutionBefore(moment.startUs())
                 .map(Execution::site)
+                .filter(site -> !capacity.getLoad(site, moment, _ -> true).isAboveHighWatermark())
                 .filter(site -> IntStream.range(
                                 0, run.getDirectory().getSite(site).machines().size())
-                        .anyMatch(machine -> run.getDrains().mayBeDraining(site, machine, moment)
-                                || run.getFaults().listMachineOutages(site, machine).stream()
-                                        .anyMatch(outage -> outage.overlaps(moment))))
-                .anyMatch(site ->
-                        !new SpareCapacity(run).getLoad(site, moment, _ -> true).isAboveHighWatermark());
+                        .anyMatch(machine -> !isUsable(site, machine, moment)))
+                .filter(site -> !capacity.getLoad(site, moment, machine -> isUsable(site, machine, moment))
+                        .isBelowLowWatermark())
+                .isPresent();
+    }
+
+    private boolean isUsable(String site, int machine, Interval moment) {
+        return !run.getDrains().mayBeDraining(site, machine, moment)
+                && run.getFaults().listMachineOutages(site, machine).stream()
+                        .noneMatch(outage -> outage.overlaps(moment));
     }
 }

@@ -15,6 +15,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -181,7 +182,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
 
     /**
      * Returns whether the winner certainly had nothing to prepare: a simulated camera has no state to restore, and its
-     * machine had loaded the model. The record does not say on which device a model is.
+     * machine had loaded the model. Only a running task shows on which devices a model is.
      */
     private boolean canServeAtOnce(TaskTimeline task, String host, Interval wait) {
         Submit submit = task.findSubmit();
@@ -193,12 +194,32 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                 && !winner.isForwarding()
                                 && wait.overlaps(new Interval(winner.getStartUs(), winner.getEndUs())))
                         .map(Reservation::line)
-                        .allMatch(line -> line.listDevices().isEmpty()
-                                && run.streamResidencies(host, requireNonNull(line.machine()), submit.model())
-                                        .anyMatch(
-                                                residency -> residency.isLoadedAt(wait.startUs() - MAX_MODEL_REPORT_US)
-                                                        && residency.isLoadedAt(wait.endUs())
-                                                        && !hasCrashedSinceLoad(residency, wait.endUs())));
+                        .allMatch(line ->
+                                (line.listDevices().isEmpty() || isModelInUse(host, line, submit.model(), wait))
+                                        && run.streamResidencies(host, requireNonNull(line.machine()), submit.model())
+                                                .anyMatch(residency ->
+                                                        residency.isLoadedAt(wait.startUs() - MAX_MODEL_REPORT_US)
+                                                                && residency.isLoadedAt(wait.endUs())
+                                                                && !hasCrashedSinceLoad(residency, wait.endUs())));
+    }
+
+    /** Returns whether a ready task of {@code model} ran on the devices of {@code winner} throughout {@code wait}. */
+    private boolean isModelInUse(String host, LedgerLine winner, String model, Interval wait) {
+        return run.getReservations(host).stream()
+                .filter(other -> other.isCommittedDuring(wait)
+                        && Objects.equals(other.line().machine(), winner.machine())
+                        && other.line().listDevices().equals(winner.listDevices()))
+                .anyMatch(other -> {
+                    TaskTimeline task = run.getTask(other.line().task());
+                    Submit submit = task.findSubmit();
+                    return submit != null
+                            && submit.model().equals(model)
+                            && task.executions().stream()
+                                    .anyMatch(execution -> other.isOnMachineOf(execution)
+                                            && execution.startUs() >= other.getStartUs()
+                                            && execution.readyUs() <= wait.startUs() - MAX_MODEL_REPORT_US
+                                            && execution.endUs() >= wait.endUs());
+                });
     }
 
     /** A killed process records no unload, so its residencies last until the first line of the machine's next process. */

@@ -70,8 +70,7 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
         boolean wasAnnounced = (admission.isHold() || isCommitForOwedMove(task, admission, beforeOutage))
                 && task.reservations().stream()
                         .anyMatch(other -> other.isHold() && beforeOutage.contains(other.getStartUs()));
-        // The record does not say when an unrequested move began.
-        return admission.isUnrequested()
+        return (admission.isUnrequested() && mayHaveBegunBefore(task, admission, outage))
                 || wasAnnounced
                 || isForwardingForUnrequestedMove(task, admission, beforeOutage)
                 || hasUnrecordedOffload(task, beforeOutage)
@@ -80,6 +79,22 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                                 || (request.scheduledUs() <= beforeOutage.endUs()
                                         && !wasRunning
                                         && !request.answer().isRefused()));
+    }
+
+    /**
+     * The record does not say when an unrequested move began. But its task was placed by then, and the entries from before
+     * an outage are applied together, as the site's first changes after it.
+     */
+    private boolean mayHaveBegunBefore(TaskTimeline task, Reservation admission, Outage outage) {
+        long lastApplyUs = outage.appliedUs() + SiteOutages.MAX_APPLY_DELAY_US;
+        return task.reservations().stream().anyMatch(source -> !source.isHold() && source.getStartUs() <= lastApplyUs)
+                && task.reservations().stream()
+                        .noneMatch(hold -> admission.line().equals(hold.endLine())
+                                && hold.getStartUs() > lastApplyUs
+                                && !Reservation.isSameTaskAndEntry(hold.line(), admission.line()))
+                && run.getRecord().ledgers().getOrDefault(admission.site(), List.of()).stream()
+                        .noneMatch(line -> line.timeUs() > lastApplyUs
+                                && line.timeUs() < admission.getStartUs() - SiteOutages.MAX_APPLY_DELAY_US);
     }
 
     /** Forwarding uplink is recorded without the cause of its move, so the cause comes from the winner's hold. */

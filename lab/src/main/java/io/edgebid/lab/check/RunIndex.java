@@ -108,6 +108,12 @@ public final class RunIndex {
         return requireNonNullElse(record.metadata().maxStopUs(), 0L);
     }
 
+    /** The same for one task. */
+    long getMaxStopUs(String taskId) {
+        Map<String, Long> stopUsByTask = record.metadata().stopUsByTask();
+        return stopUsByTask == null ? getMaxStopUs() : stopUsByTask.getOrDefault(taskId, 0L);
+    }
+
     public FaultTimeline getFaults() {
         return faults;
     }

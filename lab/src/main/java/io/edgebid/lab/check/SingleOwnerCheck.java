@@ -99,7 +99,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
                 || !execution.site().equals(cancel.answer().host())) {
             return answeredUs;
         }
-        long slowStopUs = Math.max(0, run.getMaxStopUs() - QUICK_STOP_US);
+        long slowStopUs = Math.max(0, run.getMaxStopUs(execution.task()) - QUICK_STOP_US);
         if (!run.isDisrupted(origin, execution.site(), new Interval(cancel.scheduledUs(), answeredUs + slowStopUs))) {
             // An execution that started during the cancel had no time to stop.
             return slowStopUs

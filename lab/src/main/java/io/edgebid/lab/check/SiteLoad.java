@@ -80,11 +80,12 @@ record SiteLoad(
                                 policy.findOriginFraction(task.site())))) {
             return Rule.HOSTING_CAP_EXCEEDED;
         }
-        // Such a return lowers the uplink, and the low watermark bounds the rest.
-        boolean relievesUplink =
-                cause == Cause.RETURN && task.getForwardingResources().uplinkMbps() > task.uplinkMbps();
-        boolean overHigh =
-                Move.isBackground(cause) && !relievesUplink && exceedsFraction(used, demand, policy.highWatermark());
+        // Until its cutover, a return needs its uplink beside the larger forwarding uplink that it then frees.
+        boolean relievesUplink = cause == Cause.RETURN
+                && task.site().equals(site.id())
+                && task.getForwardingResources().uplinkMbps() > task.uplinkMbps();
+        boolean overHigh = Move.isBackground(cause)
+                && exceedsFraction(used, relievesUplink ? demand.withoutUplink() : demand, policy.highWatermark());
         boolean overLow = cause == Cause.RETURN
                 && exceedsFraction(used.minus(endingForwarding), computeNetDemand(task), policy.findLowWatermark());
         return overHigh || overLow ? Rule.WATERMARK_EXCEEDED : null;

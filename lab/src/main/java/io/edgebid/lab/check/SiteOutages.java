@@ -32,7 +32,7 @@ final class SiteOutages {
     /** The record does not say when a restarted process is up, so it counts as down for at most this long. */
     private static final long MAX_STARTUP_US = 5_000_000;
     /** Entries that were committed just before a fault may be applied this much later. */
-    private static final long MAX_APPLY_DELAY_US = 500_000;
+    static final long MAX_APPLY_DELAY_US = 500_000;
 
     private final int machineCount;
     private final List<MachineOutage> machineOutages = new ArrayList<>();

@@ -191,7 +191,7 @@ public final class SpareCapacity {
                 } else {
                     free = free.minus(new Resources(0, 0, change.amount().uplinkMbps()));
                 }
-                if (!demand.getExcessOver(free).isZero() || !devices.hasRoom(demand.acceleratorSlots())) {
+                if (!demand.fitsIn(free) || !devices.hasRoom(demand.acceleratorSlots())) {
                     return false;
                 }
             }

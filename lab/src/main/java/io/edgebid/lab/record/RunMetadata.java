@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param quorumOutages as the simulator observed them, in order for each site; null to infer them from the history
  * @param redeclarations at most one for each site
  * @param maxStopUs the longest time that an execution may take to stop; null if each stops at once
+ * @param stopUsByTask the longest stop that each task was given, if any; null if only {@code maxStopUs} is known
  * @param largeCheckpointTasks the ids of the tasks that have had a checkpoint over 4,096 bytes; null if none
  * @param simulatedTasks true if no machine runs tasks as processes; null if unknown
  */
@@ -32,6 +33,7 @@ public record RunMetadata(
         @Nullable List<QuorumOutage> quorumOutages,
         @Nullable List<Redeclaration> redeclarations,
         @Nullable Long maxStopUs,
+        @Nullable Map<String, Long> stopUsByTask,
         @Nullable List<String> largeCheckpointTasks,
         @Nullable Boolean simulatedTasks) {
     public RunMetadata {
@@ -42,7 +44,7 @@ public record RunMetadata(
     }
 
     public RunMetadata(int processCount, long clockErrorUs, @Nullable Long endUs) {
-        this(processCount, clockErrorUs, endUs, null, null, null, null, null, null);
+        this(processCount, clockErrorUs, endUs, null, null, null, null, null, null, null);
     }
 
     /** Returns the metadata of a replay with this {@code history}, which may have lasted longer than its settling time. */
@@ -55,6 +57,7 @@ public record RunMetadata(
                 quorumOutages,
                 redeclarations,
                 maxStopUs,
+                stopUsByTask,
                 largeCheckpointTasks,
                 simulatedTasks);
     }

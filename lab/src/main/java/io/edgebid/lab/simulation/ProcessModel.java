@@ -14,8 +14,10 @@ import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.executor.SimulatedStates;
 import io.edgebid.node.platform.EventLoop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
@@ -30,6 +32,7 @@ public final class ProcessModel {
     /** A killed process saves nothing, but may take a while to free its devices. */
     private static final long MAX_KILL_NANOS = Timing.fromMillis(800);
 
+    private final Map<String, Long> stopNanosByTask = new HashMap<>();
     private long minStopNanos;
     private long maxStopNanos;
     private long killMarginNanos;
@@ -65,6 +68,11 @@ public final class ProcessModel {
 
     long getMaxStopNanos() {
         return maxStopNanos;
+    }
+
+    /** Returns the longest stop that was drawn for each task. */
+    Map<String, Long> getStopNanosByTask() {
+        return stopNanosByTask;
     }
 
     public void setModels(List<String> models) {
@@ -208,8 +216,13 @@ public final class ProcessModel {
                 Execution execution = observer.apply(assignment, started);
                 return maxStopNanos == 0
                         ? execution
-                        : new SlowExecution(
-                                execution, loop, () -> random.nextLong(minStopNanos, maxStopNanos), onChanged);
+                        : new SlowExecution(execution, loop, () -> drawStopNanos(assignment), onChanged);
+            }
+
+            private long drawStopNanos(Assignment assignment) {
+                long stopNanos = random.nextLong(minStopNanos, maxStopNanos);
+                stopNanosByTask.merge(assignment.getSpec().getId(), stopNanos, Math::max);
+                return stopNanos;
             }
         };
     }

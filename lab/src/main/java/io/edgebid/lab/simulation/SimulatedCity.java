@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -165,6 +166,12 @@ public final class SimulatedCity implements RequestSender {
         long maxStopNanos = nodesById.values().stream()
                 .mapToLong(node -> node.getProcessModel().getMaxStopNanos())
                 .reduce(0, Math::max);
+        Map<String, Long> stopUsByTask = new TreeMap<>();
+        nodesById
+                .values()
+                .forEach(node -> node.getProcessModel()
+                        .getStopNanosByTask()
+                        .forEach((task, stopNanos) -> stopUsByTask.merge(task, Timing.toMicros(stopNanos), Math::max)));
         RunMetadata metadata = new RunMetadata(
                 nodesById.size(),
                 0,
@@ -173,6 +180,7 @@ public final class SimulatedCity implements RequestSender {
                 quorumOutages,
                 redeclarationsBySite.isEmpty() ? null : List.copyOf(redeclarationsBySite.values()),
                 maxStopNanos == 0 ? null : Timing.toMicros(maxStopNanos),
+                maxStopNanos == 0 ? null : stopUsByTask,
                 largeCheckpointTasks.isEmpty() ? null : List.copyOf(largeCheckpointTasks),
                 nodesById.values().stream()
                         .noneMatch(node -> node.getProcessModel().runsProcesses()));

@@ -98,6 +98,41 @@ class HoldExpiryCheckTest extends CheckerFixture {
     }
 
     @Test
+    void acceptsAnUnrequestedHoldOnlyAmongTheFirstChangesAfterQuorumLoss() {
+        record.addPreload("b", 0, END_MS, null)
+                .addHold("a", HOST, 4000, 10_500)
+                .addSitePause(HOST, 4500, 9000)
+                .setCause(LedgerLine.Cause.MAKE_ROOM)
+                .addHold("b", HOST, 10_400, 10_500);
+        assertNoViolation();
+        record.addHold("c", HOST, 4100, 9400);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @Test
+    void rejectsAnUnrequestedHoldOfATaskThatWasPlacedAfterQuorumLoss() {
+        record.addSubmit(6000, "b", RecordBuilder.createPlaced(6010, ORIGIN, true))
+                .addRun("b", ORIGIN, 0, 6005, END_MS, null)
+                .addHold("a", HOST, 4000, 9500)
+                .addSitePause(HOST, 4500, 9000)
+                .setCause(LedgerLine.Cause.MAKE_ROOM)
+                .addHold("b", HOST, 9400, 9500);
+        assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4400,", "9400,", "9380, ADMISSION_BEFORE_EXPIRY"})
+    void acceptsAnUnrequestedCommitOnlyIfItsHoldPredatesQuorumLossToo(long holdMs, Rule expectedRule) {
+        record.addPreload("b", 0, END_MS, null)
+                .addHold("a", HOST, 4000, 9500)
+                .addSitePause(HOST, 4500, 9000)
+                .setCause(LedgerLine.Cause.MAKE_ROOM)
+                .addConfirmedHold("b", HOST, holdMs, 9400)
+                .addCommitment("b", HOST, 0, 9400, 9600);
+        assertBrokenRule(expectedRule);
+    }
+
+    @Test
     void acceptsEntryOfShedWithUnknownOutcome() {
         record.addPreload("b", 0, END_MS, null)
                 .addHold("a", HOST, 4000, 9500)

@@ -4,6 +4,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.record.RequestOutcome;
@@ -154,6 +155,42 @@ class PreparedMoveCheckTest extends CheckerFixture {
                 .addModel("detector", 100, HOST, 0, 1000, loadedMs, END_MS);
         // The winner's capacity and the origin's forwarding uplink.
         assertBrokenRules(expectedRule == null ? new Rule[0] : new Rule[] {expectedRule, expectedRule});
+    }
+
+    /** The task takes a sixth of its site, and a quarter without one machine. */
+    @ParameterizedTest
+    @CsvSource({"0.22, 0.2, 0", "0.19, 0.1, 2", "0.9, 0.8, 2"})
+    void letsAShedWaitForItsModelOnlyIfAMissingMachineCausedIt(
+            double highWatermark, double lowWatermark, int expectedCount) {
+        record.setPolicyOfEverySite(new SitePolicy(highWatermark, lowWatermark, null, null, null, null, null))
+                .addPreload("a", 0, END_MS, null)
+                .addCrash(ORIGIN, 2, 500, 5000)
+                .setCause(Cause.WATERMARK)
+                .addCommitment("a", HOST, 0, 1000, END_MS)
+                .addCommitment("a", ORIGIN, null, 1010, END_MS)
+                .addEmptyLog()
+                .addModel("detector", 100, HOST, 0, 1000, END_MS, END_MS);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.CAPACITY_LEAK)
+                .hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"gpu-0, 1", "gpu-1, 0"})
+    void allowsPreparingOnlyOnADeviceThatMayLackTheModel(String runningDevice, int expectedCount) {
+        record.setSimulatedTasks(true)
+                .addRequest(RecordBuilder.createSubmit(null, "b", null), createPlaced(0, HOST, true))
+                .setDevices(runningDevice)
+                .addRun("b", HOST, 0, 0, END_MS, null)
+                .addReady(100)
+                .addModel("detector", 50, HOST, 0, 0, 100, END_MS)
+                .setDevices("gpu-0");
+        addPreparedOffload(500, 4000);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.NOT_STARTED_WITHOUT_FAULT)
+                .hasSize(expectedCount);
     }
 
     private void addPreparedOffload(long readyMs, long stopMs) {

@@ -113,6 +113,28 @@ class SingleOwnerCheckTest extends CheckerFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"a, 5000,", "a, 4000, RUN_AFTER_CANCELLATION", "b, 5000, RUN_AFTER_CANCELLATION"})
+    void allowsACancelledTaskOnlyItsOwnStop(String slowTask, long stopMs, Rule expectedRule) {
+        record.setMaxStopMs(20_000)
+                .setOnlyStopMs(slowTask, stopMs)
+                .addPreload("a", 0, 6000, Reason.CANCELLED)
+                .addRequest(
+                        new Cancel(1000.0, "a", ORIGIN),
+                        new Answer(
+                                2_200_000L,
+                                RequestOutcome.CANCELLING,
+                                ORIGIN,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null));
+        assertBrokenRule(expectedRule);
+    }
+
+    @ParameterizedTest
     @CsvSource({"3900, 0", "6000, 1"})
     void requiresIsolatedWorkerToStopCancelledTaskWithinLease(long stopMs, int expectedCount) {
         record.addPreload("a", 0, stopMs, Reason.LEASE_EXPIRED)

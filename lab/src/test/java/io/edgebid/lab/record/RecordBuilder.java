@@ -58,11 +58,13 @@ public final class RecordBuilder {
     private int machineCount = 3;
     private SitePolicy policy = SitePolicy.NONE;
     private LedgerLine.Cause cause;
+    private List<String> devices;
     private List<RunMetadata.Redeclaration> redeclarations;
     private long clockErrorUs;
     private long endMs = END_MS;
     private Long settledUs;
     private Long maxStopUs;
+    private Map<String, Long> stopUsByTask;
     private List<String> largeCheckpointTasks;
     private Boolean simulatedTasks;
     private List<QuorumOutage> quorumOutages;
@@ -124,6 +126,11 @@ public final class RecordBuilder {
         return this;
     }
 
+    public RecordBuilder setOnlyStopMs(String task, long stopMs) {
+        stopUsByTask = Map.of(task, stopMs * 1000);
+        return this;
+    }
+
     public static Answer createRefused(long answeredMs) {
         return Answer.of(answeredMs * 1000, RequestOutcome.REFUSED, "no_capacity");
     }
@@ -142,6 +149,12 @@ public final class RecordBuilder {
     /** Applies to the ledger changes that are added from now on. */
     public RecordBuilder setCause(LedgerLine.Cause cause) {
         this.cause = cause;
+        return this;
+    }
+
+    /** Applies to the ledger changes that are added from now on. */
+    public RecordBuilder setDevices(String... deviceIds) {
+        devices = List.of(deviceIds);
         return this;
     }
 
@@ -336,7 +349,7 @@ public final class RecordBuilder {
                         amount.memoryMib(),
                         amount.uplinkMbps(),
                         cause,
-                        null,
+                        devices,
                         null));
     }
 
@@ -370,6 +383,7 @@ public final class RecordBuilder {
                         quorumOutages,
                         redeclarations,
                         maxStopUs,
+                        stopUsByTask,
                         largeCheckpointTasks,
                         simulatedTasks),
                 history,

@@ -121,10 +121,12 @@ final class CheckpointCheck {
         return endNanos;
     }
 
+    /** Another node's fault counts only through the quorum outage that it causes, which is a fault of its own. */
     private static boolean affects(Fault fault, RecordedExecution execution) {
-        return execution.getNode().equals(fault.node())
-                || fault.sites().contains(execution.getNode().site())
-                || fault.sites().contains(execution.getAssignment().getOrigin());
+        return fault.node() != null
+                ? execution.getNode().equals(fault.node())
+                : fault.sites().contains(execution.getNode().site())
+                        || fault.sites().contains(execution.getAssignment().getOrigin());
     }
 
     private static boolean overlaps(Fault fault, long fromNanos, long toNanos) {

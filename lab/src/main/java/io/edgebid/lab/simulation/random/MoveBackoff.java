@@ -1,8 +1,12 @@
 package io.edgebid.lab.simulation.random;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
+import io.edgebid.lab.check.Rule;
+import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.recorder.ExecutionLine;
 import io.edgebid.lab.simulation.SimulationListener;
 import java.util.HashMap;
@@ -36,8 +40,16 @@ final class MoveBackoff implements SimulationListener {
 
     /** Returns how much longer the run must last before a move can be called dropped. */
     long computeExtensionNanos() {
-        return startsByTask.values().stream().anyMatch(start -> start.resumptionCount() >= MIN_RESUMPTION_COUNT)
-                ? MAX_DELAY
-                : 0;
+        return startsByTask.keySet().stream().anyMatch(this::isDelayed) ? MAX_DELAY : 0;
+    }
+
+    /** Returns whether {@code violation}, found before the extension, is only a move that waits for its next try. */
+    boolean explains(Violation violation) {
+        return violation.rule() == Rule.MOVE_DROPPED && isDelayed(requireNonNull(violation.task()));
+    }
+
+    private boolean isDelayed(String taskId) {
+        Start start = startsByTask.get(taskId);
+        return start != null && start.resumptionCount() >= MIN_RESUMPTION_COUNT;
     }
 }

@@ -27,7 +27,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -137,21 +139,26 @@ public record RandomRun(
             history.addAll(faults.getHistory());
             long extensionNanos = Math.max(
                     backoff.computeExtensionNanos(), faults.getPreparations().computeExtensionNanos());
+            boolean hasSlowStops = maxStopNanos > QUICK_STOP_NANOS;
+            if (hasSlowStops) {
+                city.getEvents().advanceTime(2 * maxStopNanos);
+            }
+            Set<Violation> earlyViolations = new LinkedHashSet<>();
             if (extensionNanos > 0) {
+                // The extension is for moves that are backing off, and gives no other rule more time.
+                earlyViolations.addAll(faults.findViolations(city.createRecord(history, faults.getQuorumOutages())));
+                earlyViolations.removeIf(backoff::explains);
                 city.getEvents().advanceTime(extensionNanos);
             }
-            if (maxStopNanos > QUICK_STOP_NANOS) {
+            if (hasSlowStops) {
+                earlyViolations.addAll(faults.findViolations(city.createRecord(history, faults.getQuorumOutages())));
                 // Only a leak cannot be told yet, from the capacity of an automatic move that is still in progress.
-                city.getEvents().advanceTime(2 * maxStopNanos);
-                List<Violation> violations =
-                        faults.findViolations(city.createRecord(history, faults.getQuorumOutages()));
-                List<String> settlingFailures = settling.runUntilSettled(history);
-                violations.stream()
-                        .filter(violation -> violation.rule() != Rule.CAPACITY_LEAK)
-                        .filter(violation -> !isExplainedByHandover(violation, city.createRecord(history)))
-                        .forEach(violation -> failures.add(violation.toString()));
-                failures.addAll(settlingFailures);
+                earlyViolations.removeIf(violation -> violation.rule() == Rule.CAPACITY_LEAK);
+                failures.addAll(settling.runUntilSettled(history));
             }
+            earlyViolations.stream()
+                    .filter(violation -> !isExplainedByHandover(violation, city.createRecord(history)))
+                    .forEach(violation -> failures.add(violation.toString()));
             RunRecord record = city.createRecord(history, faults.getQuorumOutages());
             faults.findViolations(record).forEach(violation -> failures.add(violation.toString()));
             coverage.recordIf(record.metadata().redeclarations() != null, Coverage.Situation.CAPACITY_REDECLARED);
