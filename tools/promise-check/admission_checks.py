@@ -5,7 +5,7 @@ import itertools
 from event_checks import get_cause, parse_time_us
 from records import SECOND_US
 
-# The narrowest window of requests that an origin works on.
+# An origin that refuses as overloaded has a full window of at least 10 requests, and more that wait.
 MIN_WINDOW_SIZE = 12
 # A refusal shortens the wait of others for 1 s, and it takes 1.2 s to notice a standing queue.
 OVERLOAD_PERIOD_US = 3 * SECOND_US

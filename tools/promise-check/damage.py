@@ -6,7 +6,7 @@ import multiprocessing
 from bench_checks import BenchRecord
 from feature_damages import (EVENT_DAMAGES, HEALTH_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES, RECOVERY_DAMAGES, SLOW_LINK_DAMAGES,
                              STATUS_DAMAGES, SURGE_DAMAGES, UPDATE_DAMAGES)
-from records import SECOND_US, Findings
+from records import SECOND_US, Findings, group_by
 
 PARALLEL_CHECK_COUNT = 4
 
@@ -31,6 +31,16 @@ def shrink_machines(record):
 
 def inflate_commit(record):
     find_line(record.ledgers.values(), event="commit")["uplink_mbps"] = 10**6
+
+
+def inflate_weights(record):
+    for line in itertools.chain(*record.ledgers.values()):
+        if line["machine"] is not None:
+            line["server"] = {"model": "damaged", "weights_mib": 10**7}
+
+
+def omit_weights(record):
+    record.weights_mib += 1
 
 
 def delay_commit(record):
@@ -107,6 +117,15 @@ def backdate_cancels(record):
             call["answered_us"] = call["sent_us"]
 
 
+def hide_starts_before_cancels(record):
+    """Leaves each cancelled task the events of one whose start the cancel overtook, however long it had run."""
+    for stream in record.streams:
+        for events in group_by(stream["lines"], lambda line: line.get("task")).values():
+            types = [event["type"] for event in events]
+            if types[-5:] == ["placed", "started", "ready", "cancelling", "cancelled"]:
+                stream["lines"] = [line for line in stream["lines"] if line not in events[-4:-2]]
+
+
 def log_exception(record):
     record.logs["damaged"] = '{"stack_trace": ""}'
 
@@ -116,7 +135,7 @@ def log_token(record):
 
 
 NODE_DAMAGES = {duplicate_execution_file: "P2.overlap", reset_fencing_tokens: "P2.fencing_token",
-                shrink_machines: "P1.executions", inflate_commit: "P1.ledger",
+                shrink_machines: "P1.executions", inflate_commit: "P1.ledger", inflate_weights: "P1.ledger",
                 delay_commit: "P1.execution_without_commitment", backdate_hold: "P5.hold_age",
                 slow_links: "P4.latency", delete_execution_file: "P3.placed_without_start"}
 BENCH_DAMAGES = {delay_history_answer: "P4.deadline", delete_history_line: "format.history_event",
@@ -126,7 +145,8 @@ BENCH_DAMAGES = {delay_history_answer: "P4.deadline", delete_history_line: "form
 SESSION_DAMAGES = {delay_call: "P4.deadline", lose_answer: "P4.definite_answer",
                    change_repeated_answers: "api.idempotency", clear_task_view: "P3.task_lost",
                    leak_capacity: "P5.capacity_leak", regress_reads: "api.stale_read",
-                   backdate_cancels: "P2.run_after_cancel", log_exception: "node.logged_error", log_token: "node.logged_token"}
+                   backdate_cancels: "P2.run_after_cancel", log_exception: "node.logged_error", log_token: "node.logged_token",
+                   omit_weights: "P1.weights", hide_starts_before_cancels: "events.execution_without_start"}
 
 
 def list_damages(record):

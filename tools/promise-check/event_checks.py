@@ -7,6 +7,8 @@ import itertools
 from records import SECOND_US, group_by
 
 ENDED_TYPES = ("completed", "cancelled")
+# An origin hears of a start within this time.
+START_REPORT_US = SECOND_US
 REQUEST_CAUSES = {"submit": "submission", "offload": "offload", "shed": "offload", "recall": "recall", "update": "update"}
 
 
@@ -82,6 +84,15 @@ def check_answers(checker, task):
         checker.require(started_counts[cause] <= placed_counts[cause], "api.executed_twice", task, cause, decisions, events)
 
 
+def was_overtaken_by_cancel(run, events):
+    """Returns whether run is the start of a move whose task was cancelled before the origin could hear of that start."""
+    last_events = [event for event in events if event["type"] not in ("refused", "cutover", "handed_over")][-3:]
+    if [event["type"] for event in last_events] != ["placed", "cancelling", "cancelled"]:
+        return False
+    placed, cancelling, _ = last_events
+    return placed["site"] == run.site and parse_time_us(cancelling) <= run.start_us + START_REPORT_US
+
+
 def check_task_events(checker, task):
     events, runs, origin = checker.events[task], checker.executions[task], checker.tasks[task]["site"]
     starts = [event for event in events if event["type"] == "started"]
@@ -90,9 +101,7 @@ def check_task_events(checker, task):
     for event in starts:
         checker.require(any(get_placement(vars(run)) == get_placement(event) for run in runs),
                         "events.start_without_execution", event, runs)
-    # A cancel can overtake the start that follows an automatic or prepared move, and no event follows a task's end.
-    last_types = [event["type"] for event in events if event["type"] not in ("refused", "cutover", "handed_over")][-3:]
-    for run in runs[:-1] if last_types == ["placed", "cancelling", "cancelled"] else runs:
+    for run in runs[:-1] if runs and was_overtaken_by_cancel(runs[-1], events) else runs:
         if run.start_us < checker.record.summary["end_us"]:
             faults = checker.record.describe_faults(run.start_us, run.start_us + 2 * SECOND_US, (origin, run.site))
             checker.require(any(event["fencing_token"] == run.fencing_token for event in starts),

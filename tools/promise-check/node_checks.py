@@ -15,14 +15,25 @@ LEDGER_KEYS = {"time_us", "log_index", "event", "id", "task", "machine", *RESOUR
 
 
 class Usage:
-    """Resource use: slots and memory per machine, uplink per site."""
+    """Resource use: slots and memory per machine, uplink per site. Memory includes the weights of model servers."""
 
-    def __init__(self, city):
-        self.city = city
+    def __init__(self, city, weights_mib=0):
+        self.city, self.weights_mib = city, weights_mib
         self.amounts, self.hosted = collections.Counter(), collections.Counter()
+        self.server_task_counts = collections.Counter()
+
+    def _account_weights(self, site, machine, demand, sign):
+        """Returns the memory of the weights that the change takes or frees: those of a server's first or last task."""
+        server = demand.get("server")
+        if not server:
+            return 0
+        key = site, machine, tuple(demand.get("devices", ())), server["model"], server["weights_mib"]
+        self.server_task_counts[key] += sign
+        return server["weights_mib"] if self.server_task_counts[key] == max(0, sign) else 0
 
     def apply_change(self, site, machine, demand, sign):
         """Adds sign * demand, and returns whether the result is within the declared capacity."""
+        demand = demand | {"memory_mib": demand["memory_mib"] + self._account_weights(site, machine, demand, sign)}
         is_within_capacity = True
         for resource in RESOURCES:
             key = (site, None if resource == "uplink_mbps" else machine, resource)
@@ -52,6 +63,8 @@ class Usage:
             return all(get_amount(resource) + task[resource] <= fraction * self.city.get_limit(site, None, resource)
                        for resource in RESOURCES)
 
+        # The task may need a server of its own.
+        task = task | {"memory_mib": task["memory_mib"] + self.weights_mib}
         origin, fraction = task["site"], min(watermark, self.city.get_usable_fraction(site, task.get("priority", 5)))
         return (self.city.is_allowed(task, site) and is_within(lambda resource: self.get_total(site, resource), fraction)
                 and (site == origin or get_free(origin, None, "uplink_mbps") >= task.get("forwarding_mbps", 0) and is_within(
@@ -60,9 +73,9 @@ class Usage:
                         for machine in range(len(self.city.machines[site]))))
 
 
-def compute_usage(city, tasks, commits, time_us):
-    """Returns the Usage of the commitments that are live at time_us."""
-    usage = Usage(city)
+def compute_usage(city, tasks, commits, time_us, weights_mib):
+    """Returns the Usage of the commitments that are live at time_us. Each model server has weights_mib."""
+    usage = Usage(city, weights_mib)
     for commit in itertools.chain(*commits.values()):
         if commit["time_us"] <= time_us < commit["release_us"]:
             usage.apply_change(commit["site"], commit["machine"], commit, 1)
@@ -161,6 +174,14 @@ def check_ledgers(findings, city, ledgers, end_us, lacked_quorum, was_in_flight=
                 check_hold_age(site, hold, end_us)
     findings.figures["hold_age_ms"] = compute_percentiles(hold_ages_ms)
     return usage, commits
+
+
+def check_weights(findings, ledgers, weights_mib):
+    """Requires each reservation on a machine to name the weights that the session gave its servers, or P1.ledger would miss them."""
+    for site, lines in ledgers.items():
+        for line in lines:
+            if line["machine"] is not None and line["event"] != "release":
+                findings.require(line.get("server", {}).get("weights_mib", 0) == weights_mib, "P1.weights", site, line)
 
 
 def check_commitments(findings, tasks, executions, commits, clock_error_us=0):

@@ -40,6 +40,7 @@ def parse_options():
     live.add_argument("--upgrade-from", type=lambda text: pathlib.Path(text).resolve(), metavar="DIRECTORY",
                       help="start the city with DIRECTORY/bin/edgebid, and replace one node at a time with this build")
     live.add_argument("--stop-timeout-ms", type=int, help="of task processes; default: the node's")
+    live.add_argument("--weights-mib", type=int, default=0, help="of each model server; default: %(default)s")
     for name, default in (("seed", 1), ("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
                           ("concurrent-faults", 3)):
         live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
@@ -50,6 +51,8 @@ def parse_options():
         parser.error("--workload failing needs --executor process")
     if options.command == "live" and options.upgrade_from and options.executor == "server":
         parser.error("--upgrade-from excludes --executor server: earlier releases have no model servers")
+    if options.command == "live" and options.weights_mib and options.executor != "server":
+        parser.error("--weights-mib needs --executor server")
     return options
 
 

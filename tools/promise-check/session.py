@@ -23,9 +23,14 @@ WARM_UP_S = 4
 PROBE_PERIOD_S = 0.05
 TOOL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 # The sandbox shows task.py to the server only if the command names it.
-SERVER_SETTINGS = {"command": [sys.executable, "-I", "-S", str(TOOL_DIRECTORY / "server.py"), str(TOOL_DIRECTORY / "task.py")],
-                   "server": {"max_tasks": 50, "weights_mib": 0, "load_time_s": server.LOAD_TIME_S}}
-MODELS_BY_EXECUTOR = {"process": {"*": {}}, "server": dict.fromkeys(MODELS, SERVER_SETTINGS)}
+SERVER_COMMAND = [sys.executable, "-I", "-S", str(TOOL_DIRECTORY / "server.py"), str(TOOL_DIRECTORY / "task.py")]
+
+
+def create_model_settings(options):
+    """Returns the process executor's settings by model, or None for simulated tasks."""
+    settings = {"command": SERVER_COMMAND,
+                "server": {"max_tasks": 50, "weights_mib": options.weights_mib, "load_time_s": server.LOAD_TIME_S}}
+    return {"process": {"*": {}}, "server": dict.fromkeys(MODELS, settings)}.get(options.executor)
 
 
 def measure_stalls(stopped, path):
@@ -76,7 +81,7 @@ def run_session(options):
     driver_class = WORKLOADS[options.workload]
     city = generate_city(random.Random(options.seed), options.sites, driver_class.has_policies)
     (directory / "city.json").write_text(json.dumps(city))
-    models = MODELS_BY_EXECUTOR.get(options.executor)
+    models = create_model_settings(options)
     stop_timeout_ms = (options.stop_timeout_ms or DEFAULT_STOP_TIMEOUT_MS) if models else 0
     with contextlib.ExitStack() as stack:
         consumer_port, arguments = (stack.enter_context(start_consumer(directory, models, options.stop_timeout_ms))
@@ -115,7 +120,7 @@ def run_session(options):
             time.sleep(0.5)
             exited_nodes = [[node.site, node.index] for node in cluster.nodes if not node.is_alive()]
             (directory / "session.json").write_text(
-                json.dumps({"end_us": end_us, "exited_nodes": exited_nodes, "executor": options.executor,
+                json.dumps({"end_us": end_us, "exited_nodes": exited_nodes, "executor": options.executor, "weights_mib": options.weights_mib,
                             "is_upgrade": bool(options.upgrade_from), "broken_slots": driver.broken_slots, "stop_timeout_ms": stop_timeout_ms}))
             write_json_lines(directory / "stalls.jsonl", stalls.result())
         finally:

@@ -75,6 +75,7 @@ class SessionRecord:
         self.summary = json.loads((directory / "session.json").read_text())
         self.calls, self.faults, self.stalls, self.streams = (
             read_json_lines(directory / f"{name}.jsonl") for name in ("calls", "faults", "stalls", "streams"))
+        self.weights_mib = self.summary["weights_mib"]
         self.has_processes = self.summary["executor"] != "simulated"
         self.reports = read_json_lines(directory / "reports.jsonl") if self.has_processes else []
         self.execution_files = read_directory(directory / "cluster/record/executions")
@@ -171,7 +172,8 @@ class SessionChecker:
         _, commits = node_checks.check_ledgers(
             findings, record.city, record.ledgers, record.summary["end_us"], record.lacked_quorum, self._was_in_flight)
         node_checks.check_commitments(findings, self.tasks, self.executions, commits)
-        usage = node_checks.compute_usage(record.city, self.tasks, commits, record.summary["end_us"])
+        node_checks.check_weights(findings, record.ledgers, record.weights_mib)
+        usage = node_checks.compute_usage(record.city, self.tasks, commits, record.summary["end_us"], record.weights_mib)
         check_events(self)
         check_policies(self, usage)
         check_conflicts(self)
@@ -502,12 +504,17 @@ class SessionChecker:
         step_us = STEP_PERIOD_US * (self.record.has_processes and not self.record.is_upgraded(run.site, run.start_us))
         return max(0, end_us - max(run.start_us, ready_us - step_us))
 
+    def _find_model(self, run):
+        """An update changes a task's model, which only its process reports."""
+        return next((report["model"] for report in self.record.reports
+                     if (report["task"], report["fencing_token"]) == (run.task, run.fencing_token)), self.tasks[run.task]["model"])
+
     def _check_final_capacity(self, site, node):
         for call in self.successes["site"]:
             if (call["phase"], call["site"], call["node"]) != ("final", site, node):
                 continue
             # An upper bound: it includes executions that ended in the last second, whose release may be in flight.
-            expected = collections.Counter()
+            expected, servers = collections.Counter(), set()
             for task_id, task in self.tasks.items():
                 runs = self.executions[task_id]
                 # A failing task keeps its capacity between its executions.
@@ -518,7 +525,9 @@ class SessionChecker:
                     if run.start_us <= call["answered_us"] + SECOND_US and call["sent_us"] - SECOND_US <= end_us:
                         if run.site == site:
                             expected.update({resource: task[resource] for resource in RESOURCES})
+                            servers.add((run.machine, self._find_model(run)))
                         elif task["site"] == site:
                             expected["uplink_mbps"] += task["forwarding_mbps"]
+            expected["memory_mib"] += len(servers) * self.record.weights_mib
             self.require(all(call["answer"]["committed"][resource] <= expected[resource] for resource in RESOURCES),
                          "P5.capacity_leak", site, call["answer"], dict(expected))
