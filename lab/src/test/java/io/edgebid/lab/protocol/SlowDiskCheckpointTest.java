@@ -10,14 +10,18 @@ import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlobResult;
 import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
 import io.edgebid.lab.simulation.Transmission;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stalled or slow disk delays no large checkpoint, not even those of its own machine's tasks. */
 class SlowDiskCheckpointTest extends AbstractCheckpointTest {
@@ -74,7 +78,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         startCity(CityFixture.builder().addSite(ORIGIN, 5, 100));
         SimulatedNode slow = findFollower();
         List<String> taskIds = submitTasks(240, slow);
-        delaySyncs(slow, 300);
+        city.delaySyncs(slow, 300);
         city.advanceMillis(40_000);
 
         assertRestartsWithinFourSeconds(taskIds, city.getNode(ORIGIN, 4)).forEach(this::assertAtMostTenSecondsLost);
@@ -85,7 +89,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         startCity(CityFixture.builder().addSite(ORIGIN, 5, 25));
         SimulatedNode slow = findFollower();
         List<String> taskIds = submitTasks(100, slow);
-        delaySyncs(slow, 300);
+        city.delaySyncs(slow, 300);
         city.advanceMillis(30_000);
 
         assertThat(assertRestartsWithinFourSeconds(taskIds, city.getNode(ORIGIN, 4)))
@@ -141,6 +145,48 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
     }
 
+    @Test
+    void backupOfAStoppedVoterWithASlowDiskHasEveryState() throws IOException {
+        assertCompleteBackup(slow -> {
+            slow.shutDown();
+            city.runUntil(() -> !slow.isAlive(), 60_000);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a running voter's disk may be behind with the large states",
+            withExceptions = AssertionError.class)
+    void snapshotOfARunningVoterWithASlowDiskHasEveryState() throws IOException {
+        assertCompleteBackup(_ -> {});
+    }
+
+    private void assertCompleteBackup(Consumer<SimulatedNode> prepareBackup) throws IOException {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
+        SimulatedNode slow = findFollower();
+        List<String> taskIds = submitTasks(12, slow);
+        city.delaySyncs(slow, 1500);
+        city.advanceMillis(30_000);
+        prepareBackup.accept(slow);
+        slow.backUpDisk();
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+
+        city.delaySyncs(slow, 1);
+        slow.restoreBackup();
+        city.listNodes(ORIGIN).stream()
+                .filter(node -> !node.equals(slow))
+                .forEach(node -> node.restart(DiskState.EMPTY));
+
+        city.runUntil(
+                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() > 1), 90_000);
+        assertThat(taskIds)
+                .allSatisfy(id -> assertThat(states.listExecutions(id)
+                                .getLast()
+                                .getInitialState()
+                                .size())
+                        .isEqualTo(stateSize));
+    }
+
     /** Spreads the tasks over the origin's other machines. */
     private List<String> submitTasks(int count, SimulatedNode excluded) {
         List<SimulatedNode> nodes = new ArrayList<>(city.listNodes(ORIGIN));
@@ -179,18 +225,6 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
             public void onDiskOperation(NodeId id, MemoryDisk.Operation operation, boolean completed) {
                 if (id.equals(node.getId()) && operation == MemoryDisk.Operation.SYNC_DIRECTORY) {
                     node.stallDisk(completed ? 0 : STALL_NANOS);
-                }
-            }
-        });
-    }
-
-    /** Makes each later sync of the node take {@code durationMillis}. */
-    private void delaySyncs(SimulatedNode node, double durationMillis) {
-        city.getSimulation().addListener(new SimulationListener() {
-            @Override
-            public void onDiskOperation(NodeId id, MemoryDisk.Operation operation, boolean completed) {
-                if (id.equals(node.getId()) && !completed) {
-                    node.stallDisk(Timing.fromMillis(durationMillis));
                 }
             }
         });

@@ -1,5 +1,6 @@
 package io.edgebid.lab.protocol;
 
+import java.util.List;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +8,14 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledFollowerTest extends AbstractCheckpointTest {
@@ -38,5 +43,72 @@ class StalledFollowerTest extends AbstractCheckpointTest {
 
         assertExecutionSites(TASK, ORIGIN);
         assertThat(city.getSite(ORIGIN).getFailureTolerance()).isOne();
+    }
+
+    /** The two healthy voters prove that they have every committed entry, as they do beside a dead one. */
+    @ParameterizedTest
+    @CsvSource({"1500, false", "1500, true", "600000, false", "600000, true"})
+    void siteRecoversFromAnOrderlyRestartBesideAFailingDisk(int syncDelayMs, boolean restartsLeader) {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
+        SimulatedNode failing = findFollower();
+        SimulatedNode restarted = restartsLeader ? city.getLeader(ORIGIN) : findOtherFollower(failing);
+        startFailing(failing, syncDelayMs);
+
+        restarted.shutDown();
+        city.runUntil(() -> !restarted.isAlive(), 20_000);
+        restarted.restart(DiskState.INTACT);
+
+        city.runUntil(() -> restarted.getStatus().ready(), 20_000);
+        city.advanceMillis(5000);
+        assertPlaced(city.submitTask(ORIGIN, createTask("later")), ORIGIN);
+        city.runUntil(() -> city.listRunningSites("earlier-0").equals(List.of(ORIGIN)), 4000);
+    }
+
+    @Test
+    void forcedRecoveryWorksAfterACrashBesideAStalledDisk() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
+        SimulatedNode failing = findFollower();
+        SimulatedNode crashed = findOtherFollower(failing);
+        startFailing(failing, 600_000);
+        crashed.restart(DiskState.INTACT);
+        city.advanceMillis(10_000);
+        assertThat(crashed.getStatus().ready()).isFalse();
+
+        CompletableFuture<RecoveryResult> result = new CompletableFuture<>();
+        crashed.forceRecovery(result::complete);
+
+        city.runUntil(() -> crashed.getStatus().ready(), 20_000);
+        assertThat(result.join().recovered()).isTrue();
+    }
+
+    @Test
+    void oneStallBesideADeadVoterStopsNoTask() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
+        SimulatedNode stalling = findFollower();
+        findOtherFollower(stalling).cutPower();
+        city.submitPinnedTask(ORIGIN, createTask(TASK), stalling.getId().index());
+        city.advanceMillis(6000);
+
+        stalling.stallDisk(Timing.fromMillis(1200));
+        var _ = city.startSubmit(ORIGIN, createTask("during"));
+        city.advanceMillis(10_000);
+
+        assertExecutionSites(TASK, ORIGIN);
+        assertPlaced(city.submitTask(ORIGIN, createTask("later")), ORIGIN);
+    }
+
+    private SimulatedNode findOtherFollower(SimulatedNode follower) {
+        return city.listNodes(ORIGIN).stream()
+                .filter(node -> !node.equals(follower) && !node.getStatus().leader())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void startFailing(SimulatedNode node, int syncDelayMs) {
+        city.delaySyncs(node, syncDelayMs);
+        for (String id : createIds("earlier", 5)) {
+            assertPlaced(city.submitTask(ORIGIN, createTask(id)), ORIGIN);
+            city.advanceMillis(1000);
+        }
     }
 }

@@ -20,6 +20,7 @@ import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.check.RunIndex;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.lab.emulation.Link;
 import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.recorder.LedgerLine;
@@ -248,6 +249,18 @@ public final class CityFixture {
 
     public SimulatedNode getLeader(String site) {
         return city.findLeader(site).orElseThrow();
+    }
+
+    /** Makes each later sync of the node take {@code durationMillis}. */
+    public void delaySyncs(SimulatedNode node, double durationMillis) {
+        getSimulation().addListener(new SimulationListener() {
+            @Override
+            public void onDiskOperation(NodeId id, MemoryDisk.Operation operation, boolean completed) {
+                if (id.equals(node.getId()) && !completed) {
+                    node.stallDisk(Timing.fromMillis(durationMillis));
+                }
+            }
+        });
     }
 
     /** Cuts the sites off from all others. */

@@ -17,8 +17,10 @@ import io.edgebid.core.worker.BlobStore;
 import io.edgebid.node.blob.BlobFetcher.Result;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +105,31 @@ public final class BlobService implements BlobStore {
     /** Returns whether the disk has all of {@code namedBlobs}. */
     public boolean hasBlobs(Set<BlobReference> namedBlobs) {
         return namedBlobs.stream().allMatch(blobs::containsBlob);
+    }
+
+    /**
+     * Fetches those of {@code namedBlobs} that the disk lacks. Runs {@code onEnded} with the number that it still lacks, once
+     * each fetch has ended or {@code timeoutNanos} have passed.
+     */
+    public void completeBlobs(Set<BlobReference> namedBlobs, long timeoutNanos, LongConsumer onEnded) {
+        Set<BlobReference> openBlobs = new HashSet<>(namedBlobs);
+        List<NodeId> sources = toNodeIds(self.site(), owner.listVoters());
+        namedBlobs.forEach(blob -> fetcher.fetchBlob(blob, sources, this, _ -> openBlobs.remove(blob)));
+        waitForFetches(
+                openBlobs,
+                loop.nanoTime() + timeoutNanos,
+                () -> onEnded.accept(namedBlobs.stream()
+                        .filter(blob -> !blobs.containsBlob(blob))
+                        .count()));
+    }
+
+    private void waitForFetches(Set<BlobReference> openBlobs, long deadlineNanos, Runnable onEnded) {
+        fetcher.tick();
+        if (openBlobs.isEmpty() || loop.nanoTime() >= deadlineNanos) {
+            onEnded.run();
+        } else {
+            loop.schedule(Timing.TICK_INTERVAL, () -> waitForFetches(openBlobs, deadlineNanos, onEnded));
+        }
     }
 
     /** Called every 100 ms or so. */

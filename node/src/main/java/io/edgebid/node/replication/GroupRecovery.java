@@ -130,13 +130,22 @@ final class GroupRecovery {
             // The learner's promotion can commit on the learner and only one of these voters.
             memberships.getFirst().getLearnersList().forEach(learner -> nodes.add(learner.getNode()));
         }
-        if (!memberships.isEmpty() && isCommitted(memberships.getFirst())) {
+        if (!memberships.isEmpty()) {
             Membership latest = memberships.getFirst();
-            boolean quorumProven = latest.getLearnersCount() == 0 && disks.hasProvenQuorum(latest);
-            nodes.removeIf(node -> !isPresent(node) && (quorumProven || !hasMember(latest, node)));
+            boolean quorumProven = hasFixedQuorum(memberships) && disks.hasProvenQuorum(latest);
+            nodes.removeIf(
+                    node -> !isPresent(node) && (quorumProven || (isCommitted(latest) && !hasMember(latest, node))));
         }
         streamFences().filter(this::mayHaveNewerGroup).forEach(fence -> nodes.addAll(fence.getNodesList()));
         return nodes;
+    }
+
+    /** Returns whether any later entry, also a change of members, can commit only on one of any two latest voters. */
+    private boolean hasFixedQuorum(List<Membership> memberships) {
+        Membership latest = memberships.getFirst();
+        return (latest.getLearnersCount() == 0 || latest.getVotersCount() == Site.VOTER_COUNT)
+                && memberships.stream()
+                        .anyMatch(each -> isCommitted(each) && each.getVotersList().equals(latest.getVotersList()));
     }
 
     /** The previous membership then no longer matters. */
@@ -170,6 +179,7 @@ final class GroupRecovery {
         LogPosition position = local.getStore().getPosition();
         return !local.hasLeader()
                 && !local.isWithdrawn()
+                && !local.isAbstaining()
                 && peers.listPeers().stream()
                         .noneMatch(peer -> peer.status().getHasLeader()
                                 || LogOrder.isNewer(peer.status().getPosition(), position)

@@ -133,6 +133,14 @@ final class LocalNode {
         });
     }
 
+    /**
+     * Returns whether this node takes no part in elections and recoveries, like a dead one. A leader that it elected could
+     * commit nothing, and would keep the other two voters from recovering without it.
+     */
+    boolean isAbstaining() {
+        return voters.size() == Site.VOTER_COUNT && store.isDiskFailing();
+    }
+
     boolean isWithdrawn() {
         return loop.nanoTime() < withdrawnUntilNanos;
     }
@@ -259,6 +267,7 @@ final class LocalNode {
                 .setSentNanos(loop.nanoTime())
                 .setHasLeader(hasLeader())
                 .setWithdrawn(isWithdrawn())
+                .setDiskFailing(isAbstaining())
                 .setPosition(store.getPosition())
                 .setSource(getLogSource())
                 .setFence(fence)

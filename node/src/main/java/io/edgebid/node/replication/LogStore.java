@@ -28,6 +28,11 @@ final class LogStore {
     static final String LOG_FILE = "log";
     private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
+    /** A leader that needs this node's acknowledgement steps down during a longer sync. */
+    private static final long FAILING_SYNC_NANOS =
+            MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS + RaftScheduler.LEADER_TIMEOUT_NANOS;
+    /** Long enough for the others to recover without this node. Only a new sync shows whether its disk has healed. */
+    private static final long FAILING_DURATION_NANOS = 5_000_000_000L;
 
     private final Disk disk;
     private final EventLoop loop;
@@ -55,6 +60,7 @@ final class LogStore {
     private int slowSyncCount;
     private long lastSyncNanos;
     private long totalSyncNanos;
+    private long failingUntilNanos = Long.MIN_VALUE;
 
     /** A snapshot and the entries after it. */
     record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
@@ -145,7 +151,10 @@ final class LogStore {
             throw describeFailure(disk, "write", e);
         }
         nextIndex = Math.min(nextIndex, truncationIndex);
-        lastSyncNanos = loop.nanoTime() - append.getStartNanos();
+        long syncNanos = loop.nanoTime() - append.getStartNanos();
+        boolean failing = Math.min(lastSyncNanos, syncNanos) > FAILING_SYNC_NANOS;
+        failingUntilNanos = failing ? loop.nanoTime() + FAILING_DURATION_NANOS : Long.MIN_VALUE;
+        lastSyncNanos = syncNanos;
         totalSyncNanos += lastSyncNanos;
         slowSyncCount = lastSyncNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
         append = null;
@@ -350,6 +359,12 @@ final class LogStore {
 
     boolean isDiskSlow() {
         return slowSyncCount >= MAX_SLOW_SYNC_COUNT || isDiskStalled();
+    }
+
+    /** Returns whether the append in progress, or the last two, took too long for this node to be part of a quorum. */
+    boolean isDiskFailing() {
+        return loop.nanoTime() < failingUntilNanos
+                || (append != null && loop.nanoTime() - append.getStartNanos() > FAILING_SYNC_NANOS);
     }
 
     /** Returns whether the append in progress has taken as long as the slow syncs that end a leadership. */

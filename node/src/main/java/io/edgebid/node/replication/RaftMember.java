@@ -286,6 +286,10 @@ final class RaftMember {
                 && hasLearner()
                 && listResponsiveVoters().size() + 1 < getState().leaderElectionQuorumSize()) {
             stepDown();
+        } else if (isRaftLeader()
+                && local.isAbstaining()
+                && listResponsiveVoters().size() < getState().leaderElectionQuorumSize()) {
+            stepDown();
         } else if (leadershipTerm != 0 && local.getStore().isDiskSlow() && nowNanos >= nextTransferNanos) {
             nextTransferNanos = nowNanos + MIN_TRANSFER_INTERVAL_NANOS;
             transferLeadership(() -> {});

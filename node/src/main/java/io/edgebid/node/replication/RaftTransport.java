@@ -12,7 +12,11 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +43,9 @@ final class RaftTransport implements Transport {
         if (!(target instanceof Endpoint recipient) || member.isClosed() || isRedundant(recipient, message)) {
             return;
         }
+        if (local.isAbstaining() && isElectionMessage(message)) {
+            return;
+        }
         RaftPacket.Builder packet =
                 PacketCodec.encodeMessage(message, local.getLoop().nanoTime());
         if (message instanceof AppendEntriesRequest request) {
@@ -53,6 +60,13 @@ final class RaftTransport implements Transport {
             packet.setCommitIndex(member.getState().commitIndex());
         }
         local.sendMessage(recipient, ReplicationMessage.newBuilder().setRaft(packet));
+    }
+
+    private static boolean isElectionMessage(RaftMessage message) {
+        return message instanceof PreVoteRequest
+                || message instanceof PreVoteResponse
+                || message instanceof VoteRequest
+                || message instanceof VoteResponse;
     }
 
     private boolean isRedundant(Endpoint recipient, RaftMessage message) {

@@ -25,8 +25,13 @@ final class StatusTable {
         this.loop = loop;
     }
 
+    /** A node that could not sync a fence in time counts as absent. */
     void recordStatus(Endpoint sender, PeerStatus status) {
-        peersByNode.put(sender.node(), new ReceivedStatus(sender, status, loop.nanoTime()));
+        if (status.getDiskFailing() && !status.getHasLeader()) {
+            peersByNode.remove(sender.node());
+        } else {
+            peersByNode.put(sender.node(), new ReceivedStatus(sender, status, loop.nanoTime()));
+        }
     }
 
     void recordFormat(Endpoint sender, int version) {

@@ -40,9 +40,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
 public final class Node implements NodeService, PausableNode, FrameReceiver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
     /** Bounds the rate of elections, since a peer repeats its input as soon as it sees a new leader. */
     private static final long FAILED_TERM_DELAY = Timing.fromMillis(100);
 
@@ -127,7 +130,20 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void stop(long evacuationNanos, Runnable onStopped) {
         lifecycle.shutDown(evacuationNanos, () -> {
             stopLeading();
-            log.stop(onStopped);
+            log.stop(log.isVoter() ? () -> completeBlobs(onStopped) : onStopped);
+        });
+    }
+
+    /** A stopped voter's disk is its site's backup, so it needs each blob that its ledger names. */
+    private void completeBlobs(Runnable onEnded) {
+        blobs.completeBlobs(replica.viewBlobs(/* current= */ true), NodeLifecycle.FLUSH_TIMEOUT, missingCount -> {
+            if (missingCount > 0) {
+                LOGGER.warn(
+                        "{} stops without {} of its site's large checkpoints: back up another voter",
+                        settings.id(),
+                        missingCount);
+            }
+            onEnded.run();
         });
     }
 
@@ -144,8 +160,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             sendToLeader(Frame.newBuilder()
                     .setRelayed(
                             RelayedEnvelope.newBuilder().setSite(sender.site()).setEnvelope(frame.getEnvelope())));
-        } else if (!lifecycle.isStopped()
-                && (leadership != null || isFromLeader(frame) || frame.hasBlobTransfer() || frame.hasCommittee())) {
+        } else if (frame.hasBlobTransfer()
+                || (!lifecycle.isStopped() && (leadership != null || isFromLeader(frame) || frame.hasCommittee()))) {
             Frame valid = filter.filterFrame(sender, frame);
             if (valid != null) {
                 dispatchFrame(sender, valid, arrivalNanos);

@@ -17,7 +17,7 @@ final class NodeLifecycle {
     private static final long VOTER_EXIT_DELAY = Timing.fromMillis(300);
 
     /** How long a node whose tasks have stopped waits for its own disk, which may have stalled. */
-    private static final long FLUSH_TIMEOUT = Timing.fromMillis(20_000);
+    static final long FLUSH_TIMEOUT = Timing.fromMillis(20_000);
 
     private static final long SHUTDOWN_POLL_INTERVAL = Timing.fromMillis(5);
 
