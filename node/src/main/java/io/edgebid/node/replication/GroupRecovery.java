@@ -145,7 +145,8 @@ final class GroupRecovery {
         Membership latest = memberships.getFirst();
         return (latest.getLearnersCount() == 0 || latest.getVotersCount() == Site.VOTER_COUNT)
                 && memberships.stream()
-                        .anyMatch(each -> isCommitted(each) && each.getVotersList().equals(latest.getVotersList()));
+                        .anyMatch(each ->
+                                isCommitted(each) && each.getVotersList().equals(latest.getVotersList()));
     }
 
     /** The previous membership then no longer matters. */
