@@ -2,6 +2,7 @@ package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Attempt;
@@ -54,6 +55,7 @@ public final class ReservationTable {
     private final GroupIndex<String, Long, Reservation> hostedByOrigin = new GroupIndex<>();
     private final GroupIndex<Integer, Long, Reservation> hostedByMachine = new GroupIndex<>();
     private final GroupIndex<TaskKey, Long, Reservation> completedByTask = new GroupIndex<>();
+    private final GroupIndex<TaskKey, Long, Reservation> statefulByTask = new GroupIndex<>();
     private final SequencedMap<Long, Long> holdCreationNanos = new LinkedHashMap<>();
     private final SequencedSet<AttemptKey> tombstones = new LinkedHashSet<>();
     private long sizeBytes;
@@ -177,6 +179,17 @@ public final class ReservationTable {
         return completedByTask.listRows(new TaskKey(origin, taskId));
     }
 
+    /** Returns whether the task has been confirmed here, and a state of it is kept until its origin releases it. */
+    public boolean hasStateOf(String origin, String taskId) {
+        return !statefulByTask.listRows(new TaskKey(origin, taskId)).isEmpty();
+    }
+
+    private static boolean keepsState(Reservation reservation) {
+        return reservation.getEpoch() != 0
+                && reservation.getState() != ReservationState.RESERVATION_STATE_RELEASING
+                && Checkpoints.hasState(reservation.getCheckpoint());
+    }
+
     void put(Reservation row, long creationNanos) {
         Reservation reservation = clearUnneededParameters(row);
         Long holdId = reservation.getHoldId();
@@ -261,6 +274,9 @@ public final class ReservationTable {
         if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
             completedByTask.put(TaskKey.of(reservation), holdId, reservation);
         }
+        if (keepsState(reservation)) {
+            statefulByTask.put(TaskKey.of(reservation), holdId, reservation);
+        }
         account(reservation, 1);
     }
 
@@ -272,6 +288,9 @@ public final class ReservationTable {
         hostedByMachine.remove(reservation.getMachine(), holdId);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
             completedByTask.remove(TaskKey.of(reservation), holdId);
+        }
+        if (keepsState(reservation)) {
+            statefulByTask.remove(TaskKey.of(reservation), holdId);
         }
         account(reservation, -1);
     }

@@ -103,6 +103,12 @@ public final class Bidder {
             return;
         }
         openAnnouncements.remove(key);
+        if (announcement.getCause() == MoveCause.MOVE_CAUSE_RECOVERY
+                && reservations.hasStateOf(origin, announcement.getSpec().getId())) {
+            // The origin may lack that state. It takes it from the next lease renewal, and then releases it.
+            sendDecline(origin, announcement, DeclineReason.DECLINE_REASON_HELD, /* revisable= */ false);
+            return;
+        }
         DeclineReason reason = tryBid(origin, announcement);
         if (reason != null) {
             boolean revisable = reason == DeclineReason.DECLINE_REASON_HELD

@@ -419,16 +419,18 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** A completion ends one version of a task. An acknowledged later one continues from its checkpoint. */
     private void handleCompletion(TaskRecord task, PlacementStatus status) {
         if (Placements.continuesAfterCompletion(task, status)) {
-            // No working version is left to keep.
             TaskRecord.Builder continued = task.toBuilder();
+            Placement winner = task.getPreparation().getWinner();
+            if (Placements.getSpecAt(task, winner).equals(task.getSpec())) {
+                preparations.dropWinner(continued, AbortCause.ofFailure("the version that it prepared has completed"));
+            }
+            releaseSource(continued);
             if (!stateFetches.isFetching(task.getSpec().getId())) {
                 ResultRecorder.checkCompletion(continued, status);
             }
-            takeBack(
-                    continued
-                            .setOwedMove(task.getOwedMove().toBuilder().clearPreparationFailed())
-                            .build(),
-                    status);
+            // No working version is left to keep.
+            continued.getOwedMoveBuilder().clearPreparationFailed();
+            takeBack(continued.build(), status);
             return;
         }
         // The answer to an open request replaces the move that is owed.
@@ -458,7 +460,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         context.requireLeadership();
         if (task == null || TaskTable.hasEnded(task) || Placements.isCompletion(status)) {
             context.send(site, Placements.createRelease(status.getAttempt()));
-        } else {
+        } else if (!stateFetches.isFetching(task.getSpec().getId())) {
             context.send(site, Placements.createActiveRelease(status.getAttempt()));
         }
     }

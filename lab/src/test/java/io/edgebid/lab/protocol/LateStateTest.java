@@ -150,6 +150,48 @@ class LateStateTest extends AbstractCheckpointTest {
         assertThat(hasReportedLoss(TASK)).isTrue();
     }
 
+    @Test
+    void finalStateThatOnlyTheHostsLedgerHasIsShownAsLost() {
+        startTaskAtHost(0, ORIGIN);
+        stopCityWithTheHostLast();
+        awaitNextExecution(() -> List.of(ORIGIN, SPARE).forEach(this::startSite), 30_000);
+
+        startSite(HOST);
+        city.advanceMillis(5000);
+
+        assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @Test
+    void hostDoesNotRestartATaskBeforeItsOriginHasTheStateThatItKeeps() {
+        startTaskAtHost(100_000, /* nextSite= */ "");
+        stopCityWithTheHostLast();
+        List.of(ORIGIN, SPARE).forEach(this::startSite);
+        city.advanceMillis(15_000);
+        FrameCapture statuses = city.interceptFrames(isTo(ORIGIN)
+                .and(hasMessage(message -> message.hasLeaseRequest()
+                        || message.hasRelayedStatus()
+                        || message.getStatus().getEpoch() != 0)));
+        startSite(HOST);
+        city.advanceMillis(8000);
+        statuses.stopCapture();
+
+        city.advanceMillis(5000);
+
+        assertExecutionSites(TASK, HOST, HOST);
+        assertNoStateLost(TASK);
+    }
+
+    private void stopCityWithTheHostLast() {
+        List.of(ORIGIN, SPARE).forEach(site -> city.listNodes(site).forEach(SimulatedNode::kill));
+        city.listNodes(HOST).forEach(node -> node.shutDown(0));
+        city.runUntil(() -> city.listNodes(HOST).stream().noneMatch(SimulatedNode::isAlive), 60_000);
+    }
+
+    private void startSite(String site) {
+        city.listNodes(site).forEach(node -> node.restart(DiskState.INTACT));
+    }
+
     /** Runs the task on machine {@link #WORKER} of the host. Only {@code nextSite} has another slot. */
     private void startTaskAtHost(int size, String nextSite) {
         stateSize = size;

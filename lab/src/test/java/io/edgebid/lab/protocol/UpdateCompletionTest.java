@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SubmitTask;
@@ -121,6 +122,46 @@ class UpdateCompletionTest extends AbstractUpdateTest {
 
         city.advanceMillis(15_000);
 
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void completedVersionDoesNotStartAtTheWinnerOfAnotherMove() {
+        startUpdateWithoutWinner(ORIGIN);
+        stallPreparations(20_000);
+        city.advanceMillis(3500);
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(1000);
+        assertThat(city.getSite(HOST).getCommitted().getAcceleratorSlots()).isPositive();
+
+        city.advanceMillis(15_000);
+
+        assertThat(city.listExecutions(TASK).getFirst().stopReason()).hasToString("COMPLETED");
+        assertThat(states.listExecutions(TASK))
+                .filteredOn(execution -> execution.getAssignment().getSpec().getDurationMs() == OLD_DURATION_MS)
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 20_000})
+    void pendingUpdateContinuesFromALateCompletion(int size) {
+        stateSize = size;
+        startCity(CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(SPARE, 3, 0)
+                .addSite(createSiteWithPolicy(HOST, 2, NO_CACHE)));
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK).setDurationMs(OLD_DURATION_MS)), HOST);
+        awaitReady(TASK);
+        stallPreparations(20_000);
+        city.advanceMillis(OLD_DURATION_MS - 3000);
+        assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
+        city.partitionSites(HOST);
+        city.advanceMillis(10_000);
+        assertThat(getTask().getState()).isEqualTo(TaskState.TASK_STATE_PENDING);
+
+        awaitNextExecution(city::healCuts, 10_000);
+
+        assertThat(city.listExecutions(TASK).getFirst().stopReason()).hasToString("COMPLETED");
         assertNoStateLost(TASK);
     }
 
