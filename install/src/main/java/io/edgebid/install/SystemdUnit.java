@@ -48,6 +48,8 @@ final class SystemdUnit {
                 # A task that the kernel kills for memory must not stop the service. Tasks raise their own score.
                 OOMPolicy=continue
                 OOMScoreAdjust=-900
+                # In a processor cgroup of its own, the tasks' niceness puts the node before them.
+                CPUWeight=100
                 # Records which data directory is in use.
                 StateDirectory=edgebid-state
                 # The default allows too few processes and threads for a full machine.

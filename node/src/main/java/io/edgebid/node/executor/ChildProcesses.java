@@ -2,9 +2,11 @@ package io.edgebid.node.executor;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,21 +14,37 @@ import java.util.stream.Stream;
 /** Finds children with one read if it can. {@link ProcessHandle#children} reads every process of the host, and a stop waits for it. */
 final class ChildProcesses {
     /** Needs CONFIG_PROC_CHILDREN, which Jetson kernels lack. */
-    private static final boolean HAS_CHILDREN_FILE = Files.isReadable(getChildrenPath(ProcessHandle.current()));
+    private static final boolean HAS_CHILDREN_FILE = Files.isReadable(Path.of("/proc/thread-self/children"));
 
     private ChildProcesses() {}
 
-    /** {@code parent} has one thread. A child that has exited is listed until it is reaped. */
+    /** A child that has exited is listed until it is reaped. */
     static List<ProcessHandle> listChildren(ProcessHandle parent) {
         if (!HAS_CHILDREN_FILE) {
             return parent.children().toList();
         }
         // Either pid may have been reused by now. A handle also compares start times.
-        return Stream.of(readFile(getChildrenPath(parent)).split(" ", -1))
+        // Each thread has its own children.
+        File[] threads = new File("/proc/" + parent.pid(), "task").listFiles();
+        return Stream.ofNullable(threads)
+                .flatMap(Stream::of)
+                .flatMap(thread ->
+                        Stream.of(readFile(thread.toPath().resolve("children")).split(" ", -1)))
                 .filter(pid -> !pid.isBlank())
                 .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
                 .filter(child -> child.parent().equals(Optional.of(parent)))
                 .toList();
+    }
+
+    static Stream<ProcessHandle> streamDescendants(ProcessHandle parent) {
+        if (!HAS_CHILDREN_FILE) {
+            return parent.descendants();
+        }
+        List<ProcessHandle> descendants = new ArrayList<>(listChildren(parent));
+        for (int index = 0; index < descendants.size(); index++) {
+            descendants.addAll(listChildren(descendants.get(index)));
+        }
+        return descendants.stream();
     }
 
     /** Returns the only child of a wrapper, unless it has none or has exited. */
@@ -41,9 +59,5 @@ final class ChildProcesses {
         } catch (IOException _) {
             return "";
         }
-    }
-
-    private static Path getChildrenPath(ProcessHandle process) {
-        return Path.of("/proc/" + process.pid() + "/task/" + process.pid() + "/children");
     }
 }

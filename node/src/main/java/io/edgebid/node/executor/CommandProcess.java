@@ -22,8 +22,6 @@ import java.util.function.Consumer;
  * does everything that blocks.
  */
 final class CommandProcess {
-    private static final long POLL_INTERVAL_MS = 5;
-
     private final ProcessContext context;
     private final Model model;
     private final long memoryMib;
@@ -35,6 +33,9 @@ final class CommandProcess {
     private final CompletableFuture<Boolean> killRequest = new CompletableFuture<>();
     /** Completes with true when the sandbox may run the command, or with false if a kill came first. */
     private final CompletableFuture<Boolean> launchDecision = new CompletableFuture<>();
+
+    /** Begins with the outermost, and ends with the first process of the sandbox. Set before the launch is decided. */
+    private volatile List<ProcessHandle> wrappers = List.of();
 
     private volatile boolean stopTimedOut;
 
@@ -95,14 +96,16 @@ final class CommandProcess {
         stopRequest.complete(true);
     }
 
+    /** When this returns, the command has been sent SIGKILL or will never run. Its own thread may wake too late for that. */
     void kill() {
-        killRequest.complete(true);
         launchDecision.complete(false);
+        wrappers.forEach(ProcessHandle::destroyForcibly);
+        killRequest.complete(true);
         stop();
     }
 
     /** Returns whether a kill came so early that the command will never run. */
-    boolean isLaunchCancelled() {
+    private boolean isLaunchCancelled() {
         return !launchDecision.getNow(true);
     }
 
@@ -135,21 +138,26 @@ final class CommandProcess {
 
         Optional<ProcessHandle> parent = Optional.empty();
         Optional<ProcessHandle> init = Optional.empty();
-        while (init.isEmpty() && !wrapper.waitFor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-            parent = parent.or(() -> ChildProcesses.findChild(wrapper.toHandle()));
-            init = parent.filter(Namespaces::isSandboxParent).flatMap(ChildProcesses::findChild);
+        try (PollBackoff backoff = new PollBackoff()) {
+            while (init.isEmpty() && !wrapper.waitFor(backoff.computeIntervalNanos(), TimeUnit.NANOSECONDS)) {
+                parent = parent.or(() -> ChildProcesses.findChild(wrapper.toHandle()));
+                init = parent.filter(Namespaces::isSandboxParent).flatMap(ChildProcesses::findChild);
+            }
         }
         if (init.isPresent()) {
             CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
             health.setInit(init.get());
-            // Only from here on can this thread kill the command at once.
+            wrappers = List.of(wrapper.toHandle(), parent.orElseThrow(), init.get());
+            // Only from here on can the command be killed at once.
             Thread writer =
                     launchDecision.complete(true) ? startThread(() -> writeInput(wrapper, listener, creatorPid)) : null;
             if (writer != null) {
                 monitorCommand(exit);
             }
             listener.onStopping();
-            stopCommand(exit, List.of(wrapper.toHandle(), parent.orElseThrow(), init.get()), listener);
+            try (PollBackoff backoff = new PollBackoff()) {
+                stopCommand(exit, listener, backoff);
+            }
             if (writer != null) {
                 writer.interrupt();
             }
@@ -188,19 +196,18 @@ final class CommandProcess {
         }
     }
 
-    /** {@code wrappers} begins with the outermost. */
-    private void stopCommand(CompletableFuture<ProcessHandle> exit, List<ProcessHandle> wrappers, Listener listener)
+    private void stopCommand(CompletableFuture<ProcessHandle> exit, Listener listener, PollBackoff backoff)
             throws InterruptedException {
         ProcessHandle init = wrappers.getLast();
         if (!exit.isDone() && !killRequest.isDone()) {
             stopTimedOut = !new GracefulStop(init, CompletableFuture.anyOf(exit, killRequest), clock)
-                    .stopWithin(context.stopTimeoutMs());
+                    .stopWithin(context.stopTimeoutMs(), backoff);
         }
         wrappers.forEach(ProcessHandle::destroyForcibly);
         listener.onKilled();
         // The first process of a PID namespace outlives all others.
         while (init.isAlive()) {
-            Thread.sleep(POLL_INTERVAL_MS);
+            TimeUnit.NANOSECONDS.sleep(backoff.computeIntervalNanos());
         }
     }
 

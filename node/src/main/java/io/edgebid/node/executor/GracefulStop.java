@@ -29,8 +29,6 @@ final class GracefulStop {
     private static final int SIGTERM = 15;
     private static final int SIGCONT = 18;
     private static final int SIGSTOP = 19;
-    private static final long MIN_POLL_INTERVAL = MILLISECONDS.toNanos(2);
-    private static final long MAX_POLL_INTERVAL = MILLISECONDS.toNanos(50);
     /** A filter has this fraction of the timeout to finish its input. */
     private static final int FILTER_TIMEOUT_DIVISOR = 20;
     /** The last 16 bits of the mask of signals that have a handler. */
@@ -54,7 +52,7 @@ final class GracefulStop {
     }
 
     /** Returns false if a process still runs after {@code timeoutMs}. The caller then kills whatever remains. */
-    boolean stopWithin(int timeoutMs) {
+    boolean stopWithin(int timeoutMs, PollBackoff backoff) {
         // It would exit with the command, and the kernel would then kill the descendants.
         sendSignal(init, SIGSTOP);
         long startNanos = clock.readNanos();
@@ -70,7 +68,7 @@ final class GracefulStop {
                 if (!children.isEmpty()) {
                     // It passes on the command's exit status.
                     sendSignal(init, SIGCONT);
-                    waitForEnd(MAX_POLL_INTERVAL);
+                    waitForEnd(PollBackoff.MAX_INTERVAL);
                 }
                 return true;
             }
@@ -82,7 +80,7 @@ final class GracefulStop {
                     .forEach(this::terminate);
             if (!signaledAll && elapsedNanos >= timeoutNanos / 2) {
                 signaledAll = true;
-                init.descendants().forEach(process -> {
+                ChildProcesses.streamDescendants(init).forEach(process -> {
                     if (isFilter(process)) {
                         writerNanosByFilter.put(process, elapsedNanos);
                     } else {
@@ -91,7 +89,7 @@ final class GracefulStop {
                 });
             }
             terminateFiltersWithoutWriter(elapsedNanos, timeoutNanos / FILTER_TIMEOUT_DIVISOR);
-            waitForEnd(Math.clamp(elapsedNanos / 10, MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+            waitForEnd(backoff.computeIntervalNanos());
         }
         return true;
     }
@@ -102,7 +100,7 @@ final class GracefulStop {
         if (writerNanosByFilter.isEmpty()) {
             return;
         }
-        Set<String> outputs = init.descendants()
+        Set<String> outputs = ChildProcesses.streamDescendants(init)
                 .flatMap(process -> Stream.of(readDescriptor(process, 1), readDescriptor(process, 2)))
                 .collect(Collectors.toSet());
         for (Map.Entry<ProcessHandle, Long> filter : writerNanosByFilter.entrySet()) {

@@ -103,6 +103,7 @@ final class ModelServer implements CommandProcess.Listener {
             killReason = "the model server was killed, since it did not stop a task " + limit;
             stopping.complete(false);
             process.kill();
+            onKilled();
             ProcessOutput.writeLog(name, killReason);
         }
     }

@@ -14,6 +14,19 @@ import java.util.stream.Stream;
 final class Namespaces {
     private static final String SYSTEM_PATH = "/usr/bin:/bin:/usr/sbin:/sbin";
 
+    /**
+     * The niceness of tasks and their wrappers. At the node's own, a burst of them would leave it too little processor time
+     * to keep their leases (journal/bug-tasks-starve-their-node.md).
+     */
+    private static final int TASK_NICENESS = 10;
+
+    /**
+     * Outside a cgroup with a processor controller, Linux shares time among sessions, and {@code nice} counts only within
+     * one. The write fails without such scheduling, and for an unprivileged user who repeats it within 100 ms.
+     */
+    private static final String LOWER_SESSION_SCRIPT =
+            "{ echo " + TASK_NICENESS + " >/proc/self/autogroup; } 2>/dev/null; exec \"$@\"";
+
     private Namespaces() {}
 
     /** Starts the node's namespace, in which the node's user may mount. Its first process echoes its input. */
@@ -64,8 +77,10 @@ final class Namespaces {
         // released its memory and devices. The OOM killer picks it before any process that has no adjustment.
         String initScript =
                 "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
+        List<String> lowerSession = List.of(findProgram("sh"), "-c", LOWER_SESSION_SCRIPT, "edgebid");
         ProcessBuilder builder = createDetachedBuilder(joinWords(
-                List.of(findProgram("nsenter")),
+                lowerSession,
+                List.of(findProgram("nice"), "-n", Integer.toString(TASK_NICENESS), findProgram("nsenter")),
                 separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),
                 List.of("--mount=" + namespaces + "mnt", "--pid=" + namespaces + "pid_for_children", "--"),
                 List.of(findProgram("unshare"), "--mount", "--propagation", "slave", "--"),
@@ -74,6 +89,7 @@ final class Namespaces {
                 separate ? List.of() : TaskUser.listMappingOptions(),
                 mountOptions,
                 List.of(findProgram("sh"), "-c", initScript, "edgebid", findProgram("setsid")),
+                lowerSession,
                 separate ? joinWords(List.of(findProgram("setpriv")), TaskUser.listSetprivOptions()) : List.of(),
                 List.of(findProgram("env"), "-S", assignments.toString()),
                 command));

@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +23,12 @@ final class ProcessOutput {
     private static final int MAX_LOGGED_LINE_COUNT = 100;
     private static final int MAX_FINAL_LINE_COUNT = 20;
     private static final int LOG_INTERVAL_SECONDS = 10;
+
+    /**
+     * One thread at a time parses. Hundreds would leave little processor time to the event loop, and to the single thread
+     * of a garbage collection, for which the loop waits.
+     */
+    private static final Lock PARSER_LOCK = new ReentrantLock(/* fair= */ true);
 
     private final SecretReferences secrets;
     private final Consumer<String> log;
@@ -90,15 +98,20 @@ final class ProcessOutput {
         byte[] buffer = new byte[MAX_LINE_BYTES];
         try (stream) {
             for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
-                for (int start = 0, end = 0; start < length; start = ++end) {
-                    while (end < length && buffer[end] != '\n') {
-                        end++;
+                PARSER_LOCK.lock();
+                try {
+                    for (int start = 0, end = 0; start < length; start = ++end) {
+                        while (end < length && buffer[end] != '\n') {
+                            end++;
+                        }
+                        line.write(buffer, start, Math.min(end - start, maxLineBytes - line.size()));
+                        if (end < length) {
+                            handleLine(line.toByteString(), handler, /* torn= */ false);
+                            line = ByteString.newOutput();
+                        }
                     }
-                    line.write(buffer, start, Math.min(end - start, maxLineBytes - line.size()));
-                    if (end < length) {
-                        handleLine(line.toByteString(), handler, /* torn= */ false);
-                        line = ByteString.newOutput();
-                    }
+                } finally {
+                    PARSER_LOCK.unlock();
                 }
             }
         } catch (IOException e) {

@@ -84,10 +84,7 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
     @Override
     public void kill() {
         process.kill();
-        if (process.isLaunchCancelled()) {
-            // A launch can take longer than the watchdog, which kills every task, would wait.
-            deadline.remove();
-        }
+        deadline.remove();
     }
 
     @Override

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.testing.Prerequisites;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +69,58 @@ class KillDuringLaunchTest {
 
             assertThat(watchdog.armTimer()).as("the namespace of all tasks").isEqualTo(namespacePid);
             assertThat(work.resolve("launched")).doesNotExist();
+        }
+    }
+
+    @Test
+    void killDoesNotWaitForTheThreadOfTheProcess(@TempDir Path directory) throws Exception {
+        Prerequisites.requireUserNamespaces();
+        Map<String, ?> model = Map.of("command", createShellCommand("echo edgebid:ready; sleep 600"));
+        ProcessExecutorConfig config = Json.parse(
+                Json.toBytes(Map.of("models", Map.of("guest", model))), ProcessExecutorConfig.class, "config");
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        CompletableFuture<Boolean> threadMayContinue = new CompletableFuture<>();
+        CommandProcess.Listener listener = new CommandProcess.Listener() {
+            @Override
+            public void writeInput(OutputStream input, long creatorPid) {}
+
+            @Override
+            public void handleReport(ProcessOutput.Report report) {
+                ready.complete(true);
+            }
+
+            // As if the thread got no processor.
+            @Override
+            public void onStopping() {
+                threadMayContinue.join();
+            }
+
+            @Override
+            public void onKilled() {}
+        };
+        try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
+                Watchdog watchdog = new Watchdog();
+                TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory))) {
+            watchdog.start();
+            ProcessContext context = new ProcessContext(
+                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, 0, 1000);
+            ProcessExecutorConfig.Model guest = config.models().get("guest");
+            CommandProcess process = new CommandProcess(
+                    context,
+                    guest,
+                    0,
+                    new Placeholders("127.0.0.1", 1, List.of(), List.of(), 1),
+                    new ProcessOutput(context.createSecrets(guest), _ -> {}));
+            process.start(listener, _ -> {});
+            ready.join();
+
+            process.kill();
+
+            try {
+                assertThat(process.getHealth().getInit().onExit()).succeedsWithin(Duration.ofSeconds(20));
+            } finally {
+                threadMayContinue.complete(true);
+            }
         }
     }
 }

@@ -85,6 +85,18 @@ class ProcessIsolationTest {
     }
 
     @Test
+    void taskHasALowerPriorityThanItsNode() throws Exception {
+        int nodeNiceness = Integer.parseInt(runCommand("nice").getFirst());
+
+        try (ProcessWorker worker = createWorker(Map.of(), Map.of())) {
+            assertThat(Integer.parseInt(runScript(worker, "nice"))).isEqualTo(Math.min(19, nodeNiceness + 10));
+            if (TaskUser.isSeparate() && Files.exists(Path.of("/proc/self/autogroup"))) {
+                assertThat(runScript(worker, "cat /proc/self/autogroup")).endsWith(" nice 10");
+            }
+        }
+    }
+
+    @Test
     void privateDirectoriesEndWithTheirTask() throws Exception {
         List<Path> files = Stream.of("/tmp", "/var/tmp", "/dev/shm")
                 .map(parent -> Path.of(parent, "edgebid-" + UUID.randomUUID()))

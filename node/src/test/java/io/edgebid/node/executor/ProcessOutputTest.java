@@ -9,6 +9,10 @@ import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,5 +86,27 @@ class ProcessOutputTest {
 
     private void readReports(String text) {
         output.readLines(ByteString.copyFromUtf8(text).newInput(), reports::handleReport);
+    }
+
+    @Test
+    void oneThreadParsesAtATime() throws InterruptedException {
+        AtomicInteger activeCount = new AtomicInteger();
+        Queue<Integer> activeCounts = new ConcurrentLinkedQueue<>();
+        List<Thread> readers = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            ProcessOutput reader = new ProcessOutput(new SecretReferences(null), _ -> {});
+            readers.add(Thread.ofPlatform()
+                    .start(() -> reader.readLines(
+                            ByteString.copyFromUtf8("edgebid:heartbeat\n").newInput(), _ -> {
+                                activeCounts.add(activeCount.incrementAndGet());
+                                LockSupport.parkNanos(50_000_000);
+                                activeCount.decrementAndGet();
+                            })));
+        }
+        for (Thread reader : readers) {
+            reader.join();
+        }
+
+        assertThat(activeCounts).hasSize(8).containsOnly(1);
     }
 }
