@@ -46,6 +46,7 @@ final class AddressCache {
     private final Map<String, InetAddress> addresses = new HashMap<>();
     private final Set<String> resolvingHosts = new HashSet<>();
     private final Map<String, List<Consumer<@Nullable InetAddress>>> callbacksByHost = new HashMap<>();
+    private Map<String, Integer> portsByNode = Map.of();
     private @Nullable Disk disk;
     private boolean saveScheduled;
 
@@ -59,8 +60,10 @@ final class AddressCache {
     void restoreAddresses(Disk newDisk) {
         disk = newDisk;
         try {
-            AddressFileRecord.parseFrom(ByteString.copyFrom(WriteAheadLog.readRecords(newDisk, FILE_NAME)))
-                    .getAddressesByHostMap()
+            AddressFileRecord record =
+                    AddressFileRecord.parseFrom(ByteString.copyFrom(WriteAheadLog.readRecords(newDisk, FILE_NAME)));
+            portsByNode = record.getPortsByNodeMap();
+            record.getAddressesByHostMap()
                     .forEach((host, literal) ->
                             addresses.compute(host, (_, _) -> NetUtil.createInetAddressFromIpAddressString(literal)));
         } catch (IOException e) {
@@ -92,6 +95,18 @@ final class AddressCache {
         if (!addresses.containsKey(host) && NetUtil.createInetAddressFromIpAddressString(host) == null) {
             startLookup(host);
             recordAddress(host, source);
+        }
+    }
+
+    /** Returns what {@link #storePorts} has stored, also in an earlier process. */
+    Map<String, Integer> getStoredPorts() {
+        return portsByNode;
+    }
+
+    void storePorts(Map<String, Integer> newPortsByNode) {
+        if (!newPortsByNode.equals(portsByNode)) {
+            portsByNode = newPortsByNode;
+            scheduleSave();
         }
     }
 
@@ -129,11 +144,17 @@ final class AddressCache {
     }
 
     private void recordAddress(String host, InetAddress address) {
-        if (!address.equals(addresses.put(host, address)) && !saveScheduled) {
+        if (!address.equals(addresses.put(host, address))) {
+            scheduleSave();
+        }
+        runCallbacks(host, address);
+    }
+
+    private void scheduleSave() {
+        if (!saveScheduled) {
             saveScheduled = true;
             loop.schedule(SAVE_DELAY_NANOS, this::saveAddresses);
         }
-        runCallbacks(host, address);
     }
 
     private void runCallbacks(String host, @Nullable InetAddress address) {
@@ -148,7 +169,7 @@ final class AddressCache {
         if (disk == null) {
             return;
         }
-        AddressFileRecord.Builder record = AddressFileRecord.newBuilder();
+        AddressFileRecord.Builder record = AddressFileRecord.newBuilder().putAllPortsByNode(portsByNode);
         addresses.forEach((host, address) -> record.putAddressesByHost(host, address.getHostAddress()));
         try {
             WriteAheadLog.replaceFile(disk, FILE_NAME, List.of(record.build())).close();

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps running nodes reachable when the directory changes their ports. Each loads the change at another time, so a node
- * listens on its old and its new port, and dials a peer's old port if the new one does not answer.
+ * listens on its old and its new port, and dials a peer's old port if the new one does not answer. The old port is
+ * stored, since the node may restart before that peer has loaded the change.
  */
 final class PortChanges {
     private final NodeId self;
@@ -50,6 +51,24 @@ final class PortChanges {
                 previousPorts.putIfAbsent(id, oldPort);
             }
         });
+    }
+
+    /** Takes the result of an earlier process's {@link #describePorts}. */
+    void restorePorts(Map<String, Integer> portsByNode, Map<NodeId, PeerEntry> entries) {
+        entries.forEach((id, entry) -> {
+            Integer storedPort = portsByNode.get(id.toString());
+            if (storedPort != null && storedPort != entry.address().getPort() && !id.equals(self)) {
+                previousPorts.put(id, storedPort);
+            }
+        });
+    }
+
+    /** Returns the port on which each node is known to listen, by its name. */
+    Map<String, Integer> describePorts(Map<NodeId, PeerEntry> entries) {
+        Map<String, Integer> portsByNode = new HashMap<>();
+        entries.forEach((id, entry) -> portsByNode.put(
+                id.toString(), previousPorts.getOrDefault(id, entry.address().getPort())));
+        return portsByNode;
     }
 
     @Nullable

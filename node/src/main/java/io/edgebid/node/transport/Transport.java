@@ -109,9 +109,15 @@ public final class Transport implements Network {
         directory = newDirectory;
     }
 
-    /** Keeps the peers' last known addresses on {@code disk}, across restarts. Called before any connection exists. */
+    /** Keeps the peers' last known addresses and ports on {@code disk}, across restarts. Called before any connection exists. */
     public void restoreAddresses(Disk disk) {
         addressCache.restoreAddresses(disk);
+        portChanges.restorePorts(addressCache.getStoredPorts(), entries);
+        loop.execute(this::storePorts);
+    }
+
+    private void storePorts() {
+        addressCache.storePorts(portChanges.describePorts(entries));
     }
 
     /**
@@ -175,6 +181,7 @@ public final class Transport implements Network {
     public void reconfigure(Map<NodeId, PeerEntry> newEntries, PeerTls newTls) {
         portChanges.applyDirectory(entries, newEntries);
         entries = newEntries;
+        storePorts();
         tls = newTls;
         long delayNanos = 0;
         for (PeerLink peer : Stream.concat(peers.values().stream(), blobPeers.values().stream())
@@ -352,6 +359,7 @@ public final class Transport implements Network {
             if (connecting.channel().isActive()) {
                 if (fallbackPort != null) {
                     portChanges.removePreviousPort(peer.getId());
+                    storePorts();
                 }
                 getDialScheduler(peer).onHandshakeStarted(peer);
                 new Connection(this, connecting.channel(), tls, peer).startHandshake();

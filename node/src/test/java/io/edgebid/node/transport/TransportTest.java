@@ -10,6 +10,7 @@ import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.BlobTransfer;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.config.PeerEntry;
 import io.edgebid.node.tls.PeerTls;
 import io.edgebid.node.transport.TestNetwork.TestNode;
@@ -73,6 +74,28 @@ class TransportTest {
         TestNode b0 = network.startNode(B0);
 
         loadDirectory(a0, changePort(B0));
+        a0.sendFrame(B0, createEnvelope(1));
+
+        b0.expectFrame(A0, createEnvelope(1));
+    }
+
+    @Test
+    void reachesAPeerOnItsOldPortAfterARestart() throws Exception {
+        TestNode b0 = network.startNode(B0);
+        MemoryDisk disk = new MemoryDisk();
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        disk.setFaultHook((operation, _) -> {
+            if (operation == MemoryDisk.Operation.SYNC_DIRECTORY) {
+                saved.complete(null);
+            }
+        });
+        a0.transport.restoreAddresses(disk);
+        saved.get(TestNetwork.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        a0.loop.close();
+
+        network.entries.putAll(changePort(B0));
+        a0 = network.startNode(A0);
+        a0.transport.restoreAddresses(disk);
         a0.sendFrame(B0, createEnvelope(1));
 
         b0.expectFrame(A0, createEnvelope(1));
