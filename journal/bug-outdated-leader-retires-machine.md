@@ -15,7 +15,7 @@ Every committee member that the leader's directory lacked counted as removed, an
 A member counts only if the directory lists its index as absent, and this process did not see it join while its directory lacked it (`UnlistedMembers`). The second rule covers a reused index.
 At first it also matched a repeated announcement of an old committee, which blocked a real removal; only a new committee counts.
 
-A revision number in the directory would be exact, but release 0.4.0 rejects a new key there. So a reused index is still taken for removed by a process that never heard that committee.
+A revision number in the directory would be exact, but release 0.4.0 rejects a new key there. So a reused index is still taken for removed by a process that never heard that committee. [A later fix](bug-reused-machine-index.md) ends that.
 
 ## Test
 

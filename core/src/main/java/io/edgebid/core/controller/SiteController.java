@@ -2,7 +2,6 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
-import io.edgebid.core.lease.UnlistedMembers;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
@@ -122,10 +121,6 @@ public final class SiteController {
         advanceTime(nowNanos);
         components.workers.getCommittees().handleStatus(node, status);
         endTransaction();
-    }
-
-    public void setUnlistedMembers(UnlistedMembers members) {
-        components.workers.getCommittees().setUnlistedMembers(members);
     }
 
     /** Returns whether a reply of the site is overdue, and not because it still follows a term that this site has lost. */

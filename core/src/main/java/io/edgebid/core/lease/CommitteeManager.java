@@ -5,6 +5,7 @@ import io.edgebid.core.model.Committees;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Committee;
+import io.edgebid.core.proto.CommitteeListing;
 import io.edgebid.core.proto.CommitteeMember;
 import io.edgebid.core.proto.CommitteeMessage;
 import io.edgebid.core.proto.CommitteeState;
@@ -36,7 +37,7 @@ public final class CommitteeManager {
     /** Those whose promises to the previous one are over too. */
     private final Set<Integer> retiredNodes = new HashSet<>();
 
-    private UnlistedMembers unlistedMembers = new UnlistedMembers();
+    private final CommitteeListings listings = new CommitteeListings();
     private long highestReportedId;
 
     CommitteeManager(LeaderContext context, Map<Integer, WorkerSession> sessionsByNode) {
@@ -45,12 +46,9 @@ public final class CommitteeManager {
         this.directoryNodes = Set.copyOf(context.getSite().listNodes());
     }
 
-    public void setUnlistedMembers(UnlistedMembers members) {
-        unlistedMembers = members;
-    }
-
     public void handleStatus(int node, CommitteeStatus status) {
         highestReportedId = Math.max(highestReportedId, status.getCommitteeId());
+        listings.recordDirectory(getState(), node, status.getCommitteeId(), Set.copyOf(status.getDirectoryNodesList()));
         if (status.getCommitteeId() == getState().getCurrent().getId()) {
             informedNodes.add(node);
             if (status.getEarlierPromisesOver() && retiredNodes.add(node)) {
@@ -81,6 +79,7 @@ public final class CommitteeManager {
                         && !getState().hasCurrent())) {
             return;
         }
+        storeListings();
         removePreviousIfRetired();
         if (!getState().hasPrevious()) {
             replaceIfOutdated();
@@ -91,6 +90,15 @@ public final class CommitteeManager {
             writeState(getState().toBuilder().setGroupEpoch(groupEpoch));
         }
         announceCommittee();
+    }
+
+    private void storeListings() {
+        listings.recordDirectory(getState(), context.getNode().index(), Long.MAX_VALUE, directoryNodes);
+        List<CommitteeListing> merged = listings.mergeListings(getState());
+        // An older leader may ignore them, so they need no ledger format.
+        if (!merged.equals(getState().getListingsList())) {
+            writeState(getState().toBuilder().clearListings().addAllListings(merged));
+        }
     }
 
     private void removePreviousIfRetired() {
@@ -106,12 +114,13 @@ public final class CommitteeManager {
 
     /**
      * A node that has left the directory has been stopped, which is an operator's way to retire it. One that only a newer
-     * directory lists may be running.
+     * directory lists may be running, even under an index that this one has as absent.
      */
     private boolean wasRemoved(CommitteeMember member) {
         return !directoryNodes.contains(member.getNode())
                 && !context.getDirectory().getSite(context.getSiteId()).isAppendedIndex(member.getNode())
-                && !unlistedMembers.contains(member);
+                && CommitteeListings.isListed(
+                        getState(), getState().getPrevious(), context.getNode().index());
     }
 
     /** A node has a higher id than the ledger only after a forced recovery has lost a change. */

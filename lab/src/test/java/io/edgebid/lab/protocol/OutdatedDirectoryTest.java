@@ -28,13 +28,30 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: an outdated directory lists a reused index as absent, like a removed one",
-            withExceptions = AssertionError.class)
     void votersThatAlsoMissedItsCommitteeDoNotTakeAReusedIndexForStopped() {
         splitOffOutdatedVoters(/* appended= */ false, /* committeeHeard= */ false);
 
         assertExecutionsInTurn(ORIGIN);
+    }
+
+    @Test
+    void removalEndsTheWaitUnderEitherSurvivor() {
+        city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
+        city.advanceMillis(5000);
+        List.of(2, 3, 4).forEach(index -> city.getNode(ORIGIN, index).cutPower());
+        city.advanceMillis(8000);
+        SimulatedNode leader = city.getLeader(ORIGIN);
+        SimulatedNode follower = city.getNode(ORIGIN, 1 - leader.getId().index());
+
+        follower.replaceDirectory(omitLastMachine(/* appended= */ false));
+        city.interceptFrames(sent -> sent.sender().equals(leader.getId())
+                && sent.frame().hasReplication()
+                && leader.getStatus().leader());
+        city.advanceMillis(8000);
+
+        assertThat(city.getLeader(ORIGIN)).isSameAs(follower);
+        assertExecutionsInTurn(ORIGIN, ORIGIN);
     }
 
     private void splitOffOutdatedVoters(boolean appended, boolean committeeHeard) {

@@ -6,7 +6,6 @@ import io.edgebid.core.gateway.LeaderClock;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.leader.SchedulingDelay;
-import io.edgebid.core.lease.UnlistedMembers;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
@@ -66,7 +65,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final NodeLifecycle lifecycle;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private final UplinkMonitor uplink;
-    private final UnlistedMembers unlistedMembers = new UnlistedMembers();
     private Directory directory;
     private @Nullable LeaderRuntime leadership;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
@@ -248,9 +246,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void handleCommitteeMessage(int node, CommitteeMessage message, long nowNanos) {
         fallbackLease.handleMessage(node, message, nowNanos);
-        if (message.hasCommittee()) {
-            unlistedMembers.recordCommittee(message.getCommittee(), getOwnSite());
-        }
         if (message.hasStatus()) {
             deliverIfLeading(controller -> controller.handleCommitteeStatus(node, message.getStatus(), nowNanos));
         }
@@ -336,7 +331,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     gateway.getLeaderContactNanos(),
                     log,
                     platform.wallClock()::millis);
-            controller.setUnlistedMembers(unlistedMembers);
             uplink.recordDirectEnvelope();
             leadership = new LeaderRuntime(
                     context, controller, log, replica, loop, this::sendAsLeader, observer, this::abandonTerm);
@@ -419,6 +413,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private void sendCommitteeMessage(int node, CommitteeMessage.Builder message) {
+        if (message.hasStatus()) {
+            message.getStatusBuilder().addAllDirectoryNodes(getOwnSite().listNodes());
+        }
         // The leader that named the member may have had a newer directory.
         if (node < getOwnSite().machines().size()) {
             send(
