@@ -34,7 +34,8 @@ final class RollbackDetector {
         this.unixMillisClock = unixMillisClock;
         if (restarted && ledger.getGroupEpoch() > 0) {
             // A rollback that no other site reports may have used the next fencing tokens.
-            context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(countTicks()));
+            long minimumEpoch = GroupEpochs.computeRestartEpoch(ledger.getMinimumTerm(), unixMillisClock.getAsLong());
+            context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(minimumEpoch));
         }
         context.setAwaitingPeers(restarted && !haveAllReplied());
     }

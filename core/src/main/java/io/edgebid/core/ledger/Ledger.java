@@ -219,6 +219,11 @@ public final class Ledger {
         return term;
     }
 
+    /** Returns a term that every later one exceeds. A reconciliation raises it to its own, which comes from the wall clock. */
+    public long getMinimumTerm() {
+        return minimumTerm;
+    }
+
     /** Returns a number that rises with each recovery without a quorum. */
     public long getGroupEpoch() {
         return groupEpoch;

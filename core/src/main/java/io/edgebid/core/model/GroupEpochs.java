@@ -40,6 +40,14 @@ public final class GroupEpochs {
         return (groupEpoch & RESTORED_BIT) != 0;
     }
 
+    /**
+     * Returns the minimum task epoch after a restart at {@code unixMillis}. Nobody checks the clock at a restart, and a later
+     * history must begin above this. So it rises half as fast as the clock, from the {@code minimumTerm} of the last reconciliation.
+     */
+    public static long computeRestartEpoch(long minimumTerm, long unixMillis) {
+        return Math.max(0, (minimumTerm + countTicks(unixMillis)) / 2);
+    }
+
     /** Returns a number above every term and task epoch that a site can have reached by {@code unixMillis}. */
     public static long countTicks(long unixMillis) {
         return (unixMillis - CLOCK_ORIGIN_UNIX_MILLIS) / MILLIS_PER_TICK;

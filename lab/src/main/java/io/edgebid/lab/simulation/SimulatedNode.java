@@ -23,6 +23,7 @@ import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,6 +46,7 @@ public final class SimulatedNode {
     private MemoryDisk disk = new MemoryDisk();
     private MemoryDisk backup = new MemoryDisk();
     private long diskStallEndNanos;
+    private Duration wallClockError = Duration.ZERO;
     private NodeProcess process;
 
     SimulatedNode(SimulatedCity city, NodeSettings settings, SplittableRandom random) {
@@ -90,6 +92,12 @@ public final class SimulatedNode {
     public void pause() {
         reportEvent("pause");
         process.loop.setPaused(true);
+    }
+
+    /** Pauses the machine as a hypervisor does that also stops its monotonic clock. */
+    public void pauseWithClock(long durationNanos) {
+        reportEvent("pause with a stopped clock for " + Timing.toMillis(durationNanos) + " ms");
+        process.loop.pauseWithClock(durationNanos);
     }
 
     public void resume() {
@@ -155,6 +163,10 @@ public final class SimulatedNode {
         };
         diskStallEndNanos = 0;
         process = new NodeProcess(0);
+    }
+
+    public void setWallClockError(Duration error) {
+        wallClockError = error;
     }
 
     /** Saves the disk for a restart with {@link DiskState#STALE}. */
@@ -256,7 +268,7 @@ public final class SimulatedNode {
                     clockNanos -> loop.toVirtualNanos(clockNanos) / 1000,
                     city.getCollector().createSink(getId(), loop));
             Platform platform = new Platform(loop, this, disk, random.split(), this::handleFatalError)
-                    .withWallClock(() -> START_TIME.plusNanos(loop.getVirtualNanos()))
+                    .withWallClock(() -> START_TIME.plus(wallClockError).plusNanos(loop.getVirtualNanos()))
                     .withRecoverableErrorHandler(this::handleRecoverableError);
             node = new Node(settings, platform, processModel.createExecutor(loop, random), recorder);
             loop.dispatch(() -> loop.block(bootDelayNanos + 1));

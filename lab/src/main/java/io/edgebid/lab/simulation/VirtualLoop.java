@@ -34,6 +34,7 @@ final class VirtualLoop implements EventLoop {
     private boolean busy;
 
     private boolean paused;
+    private long stoppedClockNanos;
     private long killNanos = Long.MAX_VALUE;
 
     VirtualLoop(EventQueue events, RandomGenerator random, Consumer<Throwable> errorHandler) {
@@ -48,12 +49,12 @@ final class VirtualLoop implements EventLoop {
 
     @Override
     public long nanoTime() {
-        return clockOriginNanos + (long) ((getVirtualNanos() - startNanos) * clockRate);
+        return clockOriginNanos + (long) ((getVirtualNanos() - startNanos - stoppedClockNanos) * clockRate);
     }
 
     /** Converts a reading of {@link #nanoTime} to virtual time. */
     long toVirtualNanos(long clockNanos) {
-        return startNanos + toVirtualDuration(clockNanos - clockOriginNanos);
+        return startNanos + stoppedClockNanos + toVirtualDuration(clockNanos - clockOriginNanos);
     }
 
     @Override
@@ -117,6 +118,15 @@ final class VirtualLoop implements EventLoop {
     void setPaused(boolean paused) {
         this.paused = paused;
         events.schedule(0, this::runTasks);
+    }
+
+    /** Pauses this loop, and leaves the pause out of its clock. Timers that are due meanwhile fire at its end. */
+    void pauseWithClock(long durationNanos) {
+        setPaused(true);
+        events.schedule(durationNanos, () -> {
+            stoppedClockNanos += durationNanos;
+            setPaused(false);
+        });
     }
 
     boolean isKilled() {

@@ -84,6 +84,26 @@ class OwedUpdateTest extends AbstractUpdateTest {
         city.advanceMillis(15_000);
     }
 
+    /** Its recovery need not wait for the host, but the move there stays owed. */
+    @Test
+    void pinnedUpdateEndsAtItsHostAfterTheTaskHasRecoveredElsewhere() {
+        startReadyTaskAt(SPARE, createTask(TASK));
+        assertThat(putTask(SubmitTask.newBuilder().setSpec(newVersion).setHost(HOST))
+                        .getPreparing())
+                .isTrue();
+        List.of(HOST, SPARE).forEach(site -> city.listNodes(site).forEach(SimulatedNode::kill));
+        city.advanceMillis(5000);
+        restartSite(SPARE);
+        city.advanceMillis(15_000);
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+
+        restartSite(HOST);
+        city.advanceMillis(40_000);
+
+        assertUpdated();
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+    }
+
     private void startPinnedUpdate() {
         startReadyTaskAt(ORIGIN, createTask(TASK));
         assertThat(putTask(SubmitTask.newBuilder().setSpec(newVersion).setHost(HOST))

@@ -11,6 +11,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,11 +225,33 @@ class ReconciliationTest extends AbstractRepairTest {
     }
 
     @Test
-    void tokensRiseThroughARollbackOfEveryDiskWithoutAMark() {
+    void restoreRaisesTheTokensOfARestartWithAFastWallClock() throws IOException {
         city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
         city.submitTask(ORIGIN, createTask(TASK));
+        backUpSite(ORIGIN);
+        city.listNodes(ORIGIN).forEach(node -> node.setWallClockError(Duration.ofHours(14)));
+        restartSite(ORIGIN);
+        city.advanceMillis(10_000);
+        city.listNodes(ORIGIN).forEach(node -> node.setWallClockError(Duration.ZERO));
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(10_000);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN, ORIGIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tokensRiseThroughARollbackOfEveryDiskWithoutAMark(boolean restoredBefore) throws IOException {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
+        if (restoredBefore) {
+            backUpSite(ORIGIN);
+            restoreSite(ORIGIN);
+            city.advanceMillis(10_000);
+        }
+        city.submitTask(ORIGIN, createTask(TASK));
         city.advanceMillis(2000);
-        city.listNodes(ORIGIN).forEach(SimulatedNode::backUpDisk);
+        takeSnapshot(ORIGIN);
         restartSite(ORIGIN);
         city.advanceMillis(10_000);
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which empty and copied disks a site of three voters and three standbys recovers from by itself. */
 class UntrustedDiskTest {
@@ -47,6 +48,21 @@ class UntrustedDiskTest {
 
         List.of(3, 4, 5).forEach(site::restartNode);
         assertRecovered(0);
+    }
+
+    /** Its first three nodes see the same as those of the previous test, which must wait. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a missing standby of a new site may have the log of an earlier start",
+            withExceptions = AssertionError.class)
+    void newSiteStartsWithoutOneStandby() {
+        site.nodes.forEach(SimulatedNode::crash);
+        long leadershipCount = site.leadershipCount;
+
+        List.of(0, 1, 2, 3, 4).forEach(node -> site.restartNode(node, new MemoryDisk()));
+        site.runFor(20_000);
+
+        assertThat(site.leadershipCount).isGreaterThan(leadershipCount);
     }
 
     @Test
