@@ -25,4 +25,4 @@ That was not enough for an installed city. A FIN alone worked, but a client that
 | Withhold only a trailing record of the alert's size (chosen) | Two comparisons per read. |
 
 The first version knew one size, 19 bytes, and failed with a Java client: the JDK pads every record with 16 bytes. A
-client with other padding, or an alert that is split across two reads, still loses its answer as before.
+client with other padding still loses its answer as before. [An alert in two reads](bug-split-close-notify.md) was fixed later.

@@ -45,6 +45,39 @@ tests:
           - exp_labels: {site: c, severity: warning, promise: P2}
             exp_annotations: {summary: "Some tasks of site c run nowhere."}
 
+  # Task "twice" has two executions and another has none, so the counts agree. Task "moved" is counted twice at one scrape.
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_assigned_tasks{site="a"}', values: 3x9}
+      - {series: 'edgebid_executions{site="a",origin="a"}', values: 2x9}
+      - {series: 'edgebid_executions{site="b",origin="a"}', values: 1x9}
+      - {series: 'edgebid_task_executions{site="a",origin="a",task="twice"}', values: 1x9}
+      - {series: 'edgebid_task_executions{site="b",origin="a",task="twice"}', values: 1x9}
+      - {series: 'edgebid_task_executions{site="b",origin="b",task="twice"}', values: 1x9}
+      - {series: 'edgebid_task_executions{site="b",origin="a",task="moved"}', values: 1x8 stale}
+      - {series: 'edgebid_task_executions{site="a",origin="a",task="moved"}', values: _x8 1 1}
+    alert_rule_test:
+      - alertname: EdgebidTaskRunsTwice
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {site: a, task: twice, severity: critical, promise: P2}
+            exp_annotations: {summary: "Task twice of site a has more than one execution."}
+
+  # Site a has no leader for 7 minutes before its recovery, and site b only changes its leader.
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_leader{site="a",node="0"}', values: 1 0x9}
+      - {series: 'edgebid_site_history_id{site="a",node="0"}', values: 0 stale}
+      - {series: 'edgebid_site_history_id{site="a",node="1"}', values: _x8 7 7}
+      - {series: 'edgebid_site_history_id{site="b",node="0"}', values: 7x7 stale}
+      - {series: 'edgebid_site_history_id{site="b",node="1"}', values: _x8 7 7}
+    alert_rule_test:
+      - alertname: EdgebidLedgerReplaced
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {site: a, severity: critical, promise: P3}
+            exp_annotations: {summary: "Site a was restored or forcibly recovered, and may lack changes that it had committed."}
+
   - interval: 1m
     input_series:
       - {series: 'edgebid_site_ledger_index{site="a",node="0"}', values: 90 100 stale}

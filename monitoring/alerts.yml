@@ -56,6 +56,16 @@ groups:
         annotations:
           summary: "Workers run more tasks of site {{ $labels.site }} than it has placed."
 
+      # In the counts above, a task that runs nowhere hides a duplicate.
+      - alert: EdgebidTaskRunsTwice
+        expr: |
+          sum by (site, task) (
+            label_replace(sum by (origin, task) (edgebid_task_executions), "site", "$1", "origin", "(.*)")) > 1
+        for: 1m
+        labels: {severity: critical, promise: P2}
+        annotations:
+          summary: "Task {{ $labels.task }} of site {{ $labels.site }} has more than one execution."
+
       - alert: EdgebidTasksNotRunning
         expr: |
           min_over_time(sum by (site) (edgebid:site:last{name="edgebid_site_tasks"})[2m:15s])
@@ -72,6 +82,13 @@ groups:
         labels: {severity: critical, promise: P3}
         annotations:
           summary: "The ledger of site {{ $labels.site }} lacks changes that it had committed."
+
+      # New changes can overtake a loss between two scrapes, so that the index above never falls.
+      - alert: EdgebidLedgerReplaced
+        expr: max by (site) (changes(edgebid:site:last{name="edgebid_site_history_id"}[5m])) > 0
+        labels: {severity: critical, promise: P3}
+        annotations:
+          summary: "Site {{ $labels.site }} was restored or forcibly recovered, and may lack changes that it had committed."
 
       - alert: EdgebidAnswersLate
         expr: |

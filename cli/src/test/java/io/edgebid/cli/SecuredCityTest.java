@@ -186,6 +186,7 @@ class SecuredCityTest {
         try (Prometheus prometheus = new Prometheus(directory, city.getClientDirectory(Role.READ_ONLY))) {
             prometheus.waitForResult("sum(up) == 4");
             prometheus.waitForResult("sum(edgebid_executions{origin='a'}) == " + TASK_COUNT);
+            prometheus.waitForResult("count(edgebid_task_executions{origin='a'}) == " + TASK_COUNT);
             prometheus.waitForResult("sum(edgebid_site_tasks{state='placed'}) == " + TASK_COUNT);
             prometheus.waitForResult("sum(edgebid_site_accelerator_slots{state='committed'}) == " + TASK_COUNT);
             // Placement prefers a machine that has loaded the model, so the tasks need not share one.

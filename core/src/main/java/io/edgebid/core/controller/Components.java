@@ -112,7 +112,7 @@ final class Components {
         manager = new Manager(
                 context, peers, prober, grantor, models.getDemand(), policy, requests.getAdmission()::isOverloaded);
         router = new EnvelopeRouter(context, peers, bidder::createReport);
-        supervisor = new ExecutionSupervisor(context, peers, workers, holder, selector, quarantines);
+        supervisor = new ExecutionSupervisor(context, peers, workers, holder, selector, claims, quarantines);
         host = new Host(context, supervisor);
         EventRecorder events = new EventRecorder(context, eventWriter);
         eventQueries = new EventQueries(context, eventWriter, requests);

@@ -265,7 +265,7 @@ final class RequestHandler {
 
     private ClientReply predictReply(SubmitTask submission) {
         ClientReply error = findSubmissionError(submission);
-        DryRun dryRun = new DryRun(context, components.peers, components.capacity);
+        DryRun dryRun = new DryRun(context, components.peers, components.grantor, components.capacity);
         return error != null
                 ? error
                 : ClientReply.newBuilder()

@@ -92,7 +92,7 @@ public final class DeviceSelector {
     }
 
     /** Returns the weights that the task adds to the machine's memory on these devices. */
-    int computeAddedWeightsMib(int machine, TaskSpec spec, List<String> deviceIds) {
+    public int computeAddedWeightsMib(int machine, TaskSpec spec, List<String> deviceIds) {
         return isConstrained(machine, spec) ? createCandidate(machine, spec).computeAddedWeightsMib(deviceIds) : 0;
     }
 

@@ -87,8 +87,17 @@ public final class MachineSelector {
                 : List.of();
     }
 
+    /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */
+    public Resources computeDemand(int machine, TaskSpec spec) {
+        return Resources.of(spec).plus(new Resources(0, devices.computeAddedWeightsMib(machine, spec), 0));
+    }
+
+    public boolean fitsBesideClaims(int machine, TaskSpec spec, ResourcesByMachine claimed) {
+        return computeDemand(machine, spec).withoutUplink().fitsIn(getTaskRoom(machine, claimed));
+    }
+
     /** Returns the most slots that one task can get on the machine, and its free memory, apart from {@code claimed}. */
-    public Resources getTaskRoom(int machine, ResourcesByMachine claimed) {
+    private Resources getTaskRoom(int machine, ResourcesByMachine claimed) {
         Resources room = capacity.getFreeOnMachine(machine);
         if (context.getSite().machines().get(machine).devices() != null) {
             long maxTaskSlots = capacity.getDeviceUsage(machine).computeMaxTaskSlots();

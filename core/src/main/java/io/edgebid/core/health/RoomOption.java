@@ -4,26 +4,22 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.proto.Reservation;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A machine, or devices of it, on which a task fits once {@code room} has grown to its size.
  *
  * @param deviceIds where slots must be freed, or empty if that does not matter
  * @param addedWeightsMib the weights of the server that the task would start, which {@code room} leaves free
- * @param fullServer the model server that one task must leave too, since it has {@code max_tasks}; or null
+ * @param server the model server that the task would join or start, if its model has servers
+ * @param serverFull one task must leave that server too, since it has {@code max_tasks}
  */
 public record RoomOption(
-        int machine,
-        List<String> deviceIds,
-        Resources room,
-        int addedWeightsMib,
-        @Nullable Server fullServer) {
+        int machine, List<String> deviceIds, Resources room, int addedWeightsMib, Server server, boolean serverFull) {
     public record Server(String model, List<String> deviceIds) {}
 
-    public boolean isOnFullServer(Reservation reservation) {
+    public boolean isOnServer(Reservation reservation) {
         return reservation.getMachine() == machine
-                && new Server(reservation.getSpec().getModel(), reservation.getDeviceIdsList()).equals(fullServer);
+                && new Server(reservation.getSpec().getModel(), reservation.getDeviceIdsList()).equals(server);
     }
 
     /** Returns whether {@code room} grows when the reservation ends. */

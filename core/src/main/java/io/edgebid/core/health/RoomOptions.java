@@ -33,9 +33,8 @@ record RoomOptions(LeaderContext context, DeviceSelector selector) {
                         new Resources(
                                 Math.min(freeSlotCount, free.acceleratorSlots()), free.memoryMib() - weightsMib, 0),
                         weightsMib,
-                        selector.isServerFull(machine, spec, ids)
-                                ? new RoomOption.Server(spec.getModel(), ids)
-                                : null));
+                        new RoomOption.Server(spec.getModel(), ids),
+                        selector.isServerFull(machine, spec, ids)));
             }
         }
         return options;

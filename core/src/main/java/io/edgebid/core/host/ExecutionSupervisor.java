@@ -14,6 +14,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
+import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.BlobReference;
@@ -65,6 +66,7 @@ public final class ExecutionSupervisor {
             WorkerLeases workers,
             SiteLeaseHolder siteLeases,
             MachineSelector selector,
+            ClaimTable claims,
             Quarantines quarantines) {
         this.context = context;
         this.commands = workers.getCommands();
@@ -81,7 +83,7 @@ public final class ExecutionSupervisor {
         this.checkpoints = new CheckpointRequests(workers, executions);
         this.reporter =
                 new StatusReporter(context, workers, siteLeases, executions, relocations, preparations, backoff, peers);
-        this.restarts = new RestartPlanner(context, workers, siteLeases, selector, backoff);
+        this.restarts = new RestartPlanner(context, workers, siteLeases, selector, claims, backoff);
 
         this.recorder = new ExecutionRecorder(
                 context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
@@ -330,6 +332,11 @@ public final class ExecutionSupervisor {
         } else {
             relocator.handlePreparationResult(reservation);
         }
+    }
+
+    /** Returns false if the task runs on capacity that its machine has lost since, and so would restart elsewhere. */
+    boolean isStopReversible(Reservation reservation) {
+        return reservation.getExecutionId() == 0 || restarts.reassignOnMachine(reservation.toBuilder());
     }
 
     void suspend(Reservation reservation) {

@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import java.util.HashMap;
@@ -12,14 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What this leader has heard about the executions that its ledger names. A later leader hears it again. */
 final class ExecutionTable {
+    private final LeaderContext context;
     /** Every execution of an earlier leader has a lower id. */
     private final long firstOwnId;
 
     private final Map<Long, ExecutionProgress> progressById = new HashMap<>();
+    private final Map<Long, Long> observedNanosById = new HashMap<>();
+    private final Set<Long> reobservedIds = new LinkedHashSet<>();
     /** A later leader restarts what it finds stopped, and the origin asks again if it still needs to. */
     private final Set<Long> suspendingIds = new LinkedHashSet<>();
 
     ExecutionTable(LeaderContext context) {
+        this.context = context;
         this.firstOwnId = context.generateId();
     }
 
@@ -30,7 +35,29 @@ final class ExecutionTable {
     }
 
     void putProgress(ExecutionProgress progress) {
-        progressById.put(progress.status().getExecutionId(), progress);
+        long executionId = progress.status().getExecutionId();
+        progressById.put(executionId, progress);
+        if (isUnobserved(executionId)) {
+            if (context.getObservedAge(Timing.NEVER) < Timing.REPLY_TIMEOUT) {
+                // The report may have waited in a socket for the whole pause.
+                return;
+            }
+            reobservedIds.add(executionId);
+        }
+        observedNanosById.put(executionId, context.getNowNanos());
+    }
+
+    /** Returns whether the execution's progress is too old to tell that it still runs, as after a pause of the site. */
+    boolean isUnobserved(long executionId) {
+        return context.getAge(observedNanosById.getOrDefault(executionId, context.getNowNanos()))
+                >= Timing.READINESS_TIMEOUT;
+    }
+
+    /** Returns the executions that have ceased to be {@linkplain #isUnobserved unobserved} since the last call. */
+    List<Long> takeReobservedIds() {
+        List<Long> taken = List.copyOf(reobservedIds);
+        reobservedIds.clear();
+        return taken;
     }
 
     boolean isInherited(Reservation reservation) {
@@ -52,6 +79,7 @@ final class ExecutionTable {
 
     void removeExecution(Reservation reservation) {
         progressById.remove(reservation.getExecutionId());
+        observedNanosById.remove(reservation.getExecutionId());
         suspendingIds.remove(reservation.getExecutionId());
     }
 }

@@ -151,7 +151,8 @@ public final class Host {
             // The confirm has not arrived, and must find nothing if it still does.
             release(origin, suspend.getAttempt(), true);
         } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                && suspend.getEpoch() == reservation.getEpoch()) {
+                && suspend.getEpoch() == reservation.getEpoch()
+                && (!suspend.getRefusable() || supervisor.isStopReversible(reservation))) {
             supervisor.suspend(reservation);
         } else if (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 && suspend.getEpoch() > reservation.getEpoch()) {

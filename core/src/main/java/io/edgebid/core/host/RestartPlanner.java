@@ -11,7 +11,9 @@ import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Eviction;
 import io.edgebid.core.proto.FailureHistory;
@@ -20,6 +22,7 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -31,6 +34,7 @@ final class RestartPlanner {
     private final WorkerLeases workers;
     private final SiteLeaseHolder siteLeases;
     private final MachineSelector selector;
+    private final ClaimTable claims;
     private final RestartBackoff backoff;
     /** The tasks whose origin was asked to move them since their last failure. */
     private final Set<Long> evictedHoldIds = new HashSet<>();
@@ -40,11 +44,13 @@ final class RestartPlanner {
             WorkerLeases workers,
             SiteLeaseHolder siteLeases,
             MachineSelector selector,
+            ClaimTable claims,
             RestartBackoff backoff) {
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
         this.selector = selector;
+        this.claims = claims;
         this.backoff = backoff;
     }
 
@@ -60,12 +66,7 @@ final class RestartPlanner {
                             : ReservationState.RESERVATION_STATE_RETURNED);
             return;
         }
-        boolean fits = workers.supportsTask(
-                        reservation.getMachine(),
-                        Checkpoints.describeRequirements(reservation.getSpec(), reservation.getCheckpoint()))
-                && workers.hasRoomToStart(reservation)
-                && (!workers.isAvailable(reservation.getMachine())
-                        || selector.getDevices().reassignDevices(reservation));
+        boolean fits = reassignOnMachine(reservation);
         if (!fits || !workers.isAvailable(reservation.getMachine())) {
             fits |= changeMachine(reservation, admitElsewhere(reservation, _ -> true));
         } else if (!backoff.isWaiting(reservation) && shouldLeave(reservation)) {
@@ -96,6 +97,16 @@ final class RestartPlanner {
                 : reservation.getGroupNonce() != context.getLedger().getGroupNonce();
     }
 
+    /** Returns whether a new execution fits on the task's machine, and if so sets its devices there. */
+    boolean reassignOnMachine(Reservation.Builder reservation) {
+        return workers.supportsTask(
+                        reservation.getMachine(),
+                        Checkpoints.describeRequirements(reservation.getSpec(), reservation.getCheckpoint()))
+                && workers.hasRoomToStart(reservation)
+                && (!workers.isAvailable(reservation.getMachine())
+                        || selector.getDevices().reassignDevices(reservation));
+    }
+
     void handleEvictionRefusal(Reservation reservation) {
         if (evictedHoldIds.contains(reservation.getHoldId())) {
             backoff.endDelay(reservation);
@@ -113,6 +124,11 @@ final class RestartPlanner {
     }
 
     private Admission selectMachine(ReservationOrBuilder reservation, IntPredicate isEligible, boolean lastResort) {
+        // Only a drained task keeps running if it finds no machine, so only it yields to pending tasks.
+        boolean drained = reservation.getExecutionId() != 0 && !workers.isLeaving(reservation.getMachine());
+        TaskSpec spec = reservation.getSpec();
+        ResourcesByMachine claimed = claims.sumClaims(
+                spec.getPriority(), drained ? MoveCause.MOVE_CAUSE_DRAIN : MoveCause.MOVE_CAUSE_RECOVERY);
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()
@@ -122,7 +138,10 @@ final class RestartPlanner {
                         .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
-                isEligible.and(machine -> machine != reservation.getMachine() && fitsSiteTotal(reservation, machine)));
+                isEligible.and(machine -> machine != reservation.getMachine()
+                        && fitsSiteTotal(reservation, machine)
+                        && (claimed.getOnMachine(machine).isZero()
+                                || selector.fitsBesideClaims(machine, spec, claimed))));
     }
 
     /** A move may add a server's weights to the site, whose total is tighter than its machines' while one is overfull. */

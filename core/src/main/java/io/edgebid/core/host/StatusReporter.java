@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
@@ -131,6 +132,9 @@ final class StatusReporter {
                         .toList());
             }
         }
+        queueReports(executions.takeReobservedIds().stream()
+                .flatMap(executionId -> Stream.ofNullable(reservations.findByExecutionId(executionId)))
+                .toList());
         for (int count = 0; count < WorkLimits.MAX_TASKS_PER_TICK && !queuedHoldIds.isEmpty(); count++) {
             Reservation reservation = reservations.findByHoldId(queuedHoldIds.removeFirst());
             if (reservation != null) {
@@ -167,6 +171,9 @@ final class StatusReporter {
         PlacementStatus.Builder status = PlacementStatuses.describe(
                         reservation, progress == null ? null : progress.status(), obstacle)
                 .setProgressUnknown(progress == null && obstacle.isEmpty() && executions.isInherited(reservation));
+        if (obstacle.isEmpty() && executions.isUnobserved(reservation.getExecutionId())) {
+            status.setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED).setProgressUnknown(true);
+        }
         if (isPrepared(reservation)) {
             // The origin's own checkpoint is at least as new.
             status.clearCheckpoint();

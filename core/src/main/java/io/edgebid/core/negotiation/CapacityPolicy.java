@@ -57,10 +57,16 @@ public final class CapacityPolicy {
                 origin, terms, terms.hasMachine() ? machine -> machine == terms.getMachine() : _ -> true);
     }
 
-    /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */
+    /** See {@link MachineSelector#computeDemand}. */
     public Resources computeDemand(int machine, TaskSpec spec) {
-        return Resources.of(spec)
-                .plus(new Resources(0, selector.getDevices().computeAddedWeightsMib(machine, spec), 0));
+        return selector.computeDemand(machine, spec);
+    }
+
+    /** The same for a task that is waiting for {@code option}, and so may fit no device yet. */
+    Resources computeDemand(RoomOption option, TaskSpec spec) {
+        int weightsMib = selector.getDevices()
+                .computeAddedWeightsMib(option.machine(), spec, option.server().deviceIds());
+        return Resources.of(spec).plus(new Resources(0, weightsMib, 0));
     }
 
     private Admission admitOnMachines(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
@@ -99,16 +105,15 @@ public final class CapacityPolicy {
 
     private Admission admitBesideClaims(
             String origin, AnnouncementOrBuilder terms, IntPredicate isEligible, ResourcesByMachine claimed) {
-        Resources demand = Resources.of(terms.getSpec());
+        TaskSpec spec = terms.getSpec();
         Admission admission = selector.selectMachine(
-                origin,
-                terms,
-                isEligible.and(machine -> computeDemand(machine, terms.getSpec())
-                        .withoutUplink()
-                        .fitsIn(selector.getTaskRoom(machine, claimed))));
+                origin, terms, isEligible.and(machine -> selector.fitsBesideClaims(machine, spec, claimed)));
+        Resources demand = admission instanceof Admission.Admitted(int machine)
+                ? computeDemand(machine, spec)
+                : Resources.of(spec);
         boolean fits = !(admission instanceof Admission.Declined(DeclineReason reason))
                 || Demand.allowsLastResort(context.getSiteId(), reason, terms);
-        if (fits && demand.fitsIn(getSiteRoom(terms.getSpec().getPriority(), claimed))) {
+        if (fits && demand.fitsIn(getSiteRoom(spec.getPriority(), claimed))) {
             return admission;
         }
         return new Admission.Declined(
@@ -141,9 +146,10 @@ public final class CapacityPolicy {
     }
 
     /** Returns whether the policy would admit a pending task once {@code released} has become free. */
-    boolean fitsQuotas(String origin, TaskSpec spec, Resources released) {
+    boolean fitsQuotas(String origin, TaskSpec spec, RoomOption option, Resources released) {
         List<Quota> quotas = listQuotas(origin, /* background= */ false);
-        return Quotas.findExceeded(quotas, spec, Resources.of(spec), MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
+        return Quotas.findExceeded(quotas, spec, computeDemand(option, spec), MoveCause.MOVE_CAUSE_RECOVERY, released)
+                == null;
     }
 
     /** Lists where on the machine it is worth freeing capacity for the task. */

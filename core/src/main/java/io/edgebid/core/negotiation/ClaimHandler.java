@@ -3,6 +3,7 @@ package io.edgebid.core.negotiation;
 import io.edgebid.core.health.RoomOption;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,8 @@ public final class ClaimHandler {
 
     /** The tasks that must end before a pending one fits. */
     private record Blockers(long oldestHoldId, int maxPriority, Resources sum) {}
+
+    private record Quote(RoomOption option, ClaimQuote message) {}
 
     private final LeaderContext context;
     private final CapacityPolicy policy;
@@ -53,28 +57,31 @@ public final class ClaimHandler {
         ClaimQuotes.Builder reply = ClaimQuotes.newBuilder();
         for (Announcement claim : message.getAnnouncementsList()) {
             findQuote(origin, claim).ifPresent(quote -> {
-                claims.addClaim(origin, claim.getSpec(), quote.getMachine());
-                reply.addQuotes(quote);
+                TaskSpec spec = claim.getSpec();
+                claims.addClaim(
+                        origin, spec, quote.option().machine(), () -> policy.computeDemand(quote.option(), spec));
+                reply.addQuotes(quote.message());
             });
         }
-        message.getQueriesList().forEach(query -> findQuote(origin, query).ifPresent(reply::addQuotes));
+        message.getQueriesList()
+                .forEach(query -> findQuote(origin, query).map(Quote::message).ifPresent(reply::addQuotes));
         // An origin that sends no query may not know the reply.
         if (message.getQueriesCount() > 0) {
             context.send(origin, SiteMessage.newBuilder().setClaimQuotes(reply));
         }
     }
 
-    private Optional<ClaimQuote> findQuote(String origin, Announcement terms) {
+    private Optional<Quote> findQuote(String origin, Announcement terms) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
         if (policy.findRestriction(origin, terms) != null || !demand.fitsIn(capacity.getTotal())) {
             return Optional.empty();
         }
         Resources uplinkDeficit = new Resources(0, 0, spec.getUplinkMbps()).getShortfall(capacity.getFree());
-        Blockers uplinkBlockers = findBlockers(reservations.streamHosted(_ -> true), uplinkDeficit);
+        Blockers uplinkBlockers = findBlockers(reservations.streamHosted(_ -> true), uplinkDeficit, _ -> false);
         Resources machineDemand = demand.withoutUplink();
         // By the age of the oldest blocker, which breaks ties.
-        Map<Long, ClaimQuote> quotes = new TreeMap<>(Comparator.reverseOrder());
+        Map<Long, Quote> quotes = new TreeMap<>(Comparator.reverseOrder());
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if ((terms.hasMachine() && machine != terms.getMachine())
                     || !machineDemand.fitsIn(
@@ -84,33 +91,45 @@ public final class ClaimHandler {
             for (RoomOption option : policy.listRoomOptions(machine, spec)) {
                 Blockers blockers = findBlockers(
                         reservations.listHostedOnMachine(machine).stream().filter(option::isUsedBy),
-                        machineDemand.getShortfall(option.room()));
+                        machineDemand.getShortfall(option.room()),
+                        task -> !option.isOnServer(task));
                 long holdId = Math.min(blockers.oldestHoldId(), uplinkBlockers.oldestHoldId());
                 long blockedNanos =
                         context.getAge(blockingNanosByHoldId.computeIfAbsent(holdId, _ -> context.getNowNanos()))
                                 + (blockers.maxPriority() >= spec.getPriority() ? EQUAL_PRIORITY_PENALTY : 0);
                 if (claims.canClaim(origin, spec, machine)
-                        && policy.fitsQuotas(origin, spec, blockers.sum().plus(uplinkBlockers.sum()))) {
+                        && policy.fitsQuotas(
+                                origin, spec, option, blockers.sum().plus(uplinkBlockers.sum()))) {
                     ClaimQuote.Builder quote =
                             ClaimQuote.newBuilder().setTaskId(spec.getId()).setMachine(machine);
                     quotes.putIfAbsent(
-                            holdId, quote.setBlockedNanos(blockedNanos).build());
+                            holdId,
+                            new Quote(
+                                    option, quote.setBlockedNanos(blockedNanos).build()));
                 }
             }
         }
-        return quotes.values().stream().min(Comparator.comparingLong(ClaimQuote::getBlockedNanos));
+        return quotes.values().stream()
+                .min(Comparator.comparingLong(quote -> quote.message().getBlockedNanos()));
     }
 
-    /** Takes the newest tasks that together free {@code deficit}. */
-    private static Blockers findBlockers(Stream<Reservation> hosted, Resources deficit) {
+    /** Takes the newest tasks that together free {@code deficit}, with the weights of those that {@code freesWeights} accepts. */
+    private Blockers findBlockers(Stream<Reservation> hosted, Resources deficit, Predicate<Reservation> freesWeights) {
         Blockers blockers = new Blockers(Long.MAX_VALUE, 0, Resources.ZERO);
         if (deficit.isZero()) {
             return blockers;
         }
+        FreedWeights weights = new FreedWeights(capacity);
         for (Reservation reservation : hosted.filter(ReservationTable::isCommitment)
                 .sorted(Comparator.comparingLong(Reservation::getHoldId).reversed())
                 .toList()) {
-            Resources sum = blockers.sum().plus(Resources.of(reservation.getSpec()));
+            long earlierWeightsMib = weights.getTotalMib();
+            if (freesWeights.test(reservation)) {
+                weights.add(reservation);
+            }
+            Resources sum = blockers.sum()
+                    .plus(Resources.of(reservation.getSpec()))
+                    .plus(new Resources(0, weights.getTotalMib() - earlierWeightsMib, 0));
             if (!deficit.getExcessOver(sum).equals(deficit.getExcessOver(blockers.sum()))) {
                 blockers = new Blockers(
                         reservation.getHoldId(),

@@ -9,6 +9,7 @@ import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The room that this site keeps for waiting tasks as it becomes free. Each claim is one task's size on one machine.
@@ -18,7 +19,8 @@ public final class ClaimTable {
     /** However many tasks are pending, they claim only one in this many machines. */
     private static final int MACHINES_PER_CLAIM = 4;
 
-    private record Claim(String origin, TaskSpec spec, int machine, long receiptNanos) {}
+    /** {@code size} has the weights that the task would add now, which change with the tasks of its model. */
+    private record Claim(String origin, TaskSpec spec, int machine, Supplier<Resources> size, long receiptNanos) {}
 
     private final LeaderContext context;
     private final long maxClaimCount;
@@ -64,7 +66,7 @@ public final class ClaimTable {
         for (int index = 0; index < claims.size() && !isExempt(cause); index++) {
             Claim claim = claims.get(index);
             if (claim.spec().getPriority() > priority) {
-                sum = sum.plus(claim.machine(), Resources.of(claim.spec()));
+                sum = sum.plus(claim.machine(), claim.size().get());
             }
         }
         return sum;
@@ -90,9 +92,9 @@ public final class ClaimTable {
     }
 
     /** Displaces a claim with a lower priority if need be. */
-    void addClaim(String origin, TaskSpec spec, int machine) {
+    void addClaim(String origin, TaskSpec spec, int machine, Supplier<Resources> size) {
         claims.removeIf(claim -> claim.machine() == machine);
-        claims.add(new Claim(origin, spec, machine, context.getNowNanos()));
+        claims.add(new Claim(origin, spec, machine, size, context.getNowNanos()));
         claims.sort(Comparator.comparingInt(claim -> -claim.spec().getPriority()));
         if (claims.size() > maxClaimCount) {
             claims.removeLast();

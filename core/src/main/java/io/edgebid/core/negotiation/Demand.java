@@ -110,6 +110,10 @@ public record Demand(
         };
     }
 
+    public Demand withTargetSite(String site) {
+        return new Demand(spec, sourceSite, deadlineNanos, cause, site, targetMachine, failures);
+    }
+
     public boolean allowsSite(Site site) {
         return site.isInAllowedDistrict(spec) && (targetSite == null || targetSite.equals(site.id()));
     }

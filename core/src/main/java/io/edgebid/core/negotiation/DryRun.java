@@ -1,6 +1,7 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.peer.PeerTable;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Predicts a submission's answer from this site's ledger and its peers' last reports. It writes and sends nothing. */
-public record DryRun(LeaderContext context, PeerTable peers, CapacityPolicy capacity) {
+public record DryRun(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases, CapacityPolicy capacity) {
     /** The reason that a candidate has when nothing rules it out. */
     public static final DeclineReason FITS = DeclineReason.DECLINE_REASON_NOT_ASKED;
 
@@ -51,7 +52,8 @@ public record DryRun(LeaderContext context, PeerTable peers, CapacityPolicy capa
                         negotiation.demand,
                         context.getSiteId().equals(targetSite)
                                 ? null
-                                : Refusals.findExhaustionReason(negotiation, peers, peers::isSilent),
+                                : Refusals.findExhaustionReason(
+                                        negotiation, Refusals.listRemainingCandidates(peers, leases), peers::isSilent),
                         local.isEmpty() ? null : local.getFirst().getReason());
         return Replies.createRefusal(spec, reason, 0, candidates).getAnswer();
     }

@@ -57,7 +57,9 @@ public final class Manager {
     private final ModelDemand modelDemand;
     private final NegotiationPolicy policy;
     private final BooleanSupplier isOverloaded;
+    private final SiteLeaseGrantor leases;
     private final BidderSelector selector;
+    private final ReportRefresher refresher;
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
     private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
     private long lastStartNanos = Timing.NEVER;
@@ -77,6 +79,8 @@ public final class Manager {
         this.modelDemand = modelDemand;
         this.policy = policy;
         this.isOverloaded = isOverloaded;
+        this.leases = leases;
+        this.refresher = new ReportRefresher(context, peers);
         this.selector = new BidderSelector(context, peers, prober, leases, policy);
     }
 
@@ -104,7 +108,10 @@ public final class Manager {
     /** Returns the result of a negotiation that reaches no site. */
     public NegotiationResult explainCutOff(Demand demand) {
         Negotiation negotiation = new Negotiation(demand, context.getNowNanos(), _ -> {});
-        return Refusals.explain(negotiation, peers, Refusals.findExhaustionReason(negotiation, peers, _ -> true));
+        return Refusals.explain(
+                negotiation,
+                peers,
+                Refusals.findExhaustionReason(negotiation, Refusals.listRemainingCandidates(peers, leases), _ -> true));
     }
 
     public void handleBid(String site, Bid bid) {
@@ -292,7 +299,7 @@ public final class Manager {
         if (selection.bidders().isEmpty()) {
             if (negotiation.startLastResort()) {
                 startRound(negotiation);
-            } else if (selection.worthWaiting()) {
+            } else if (selection.worthWaiting() || refresher.refreshReports(negotiation)) {
                 resendOverdueRequests(negotiation);
                 scheduleReview(negotiation, context.getNowNanos() + POLL_INTERVAL);
             } else {
@@ -301,7 +308,10 @@ public final class Manager {
                         Refusals.explain(
                                 negotiation,
                                 peers,
-                                Refusals.findExhaustionReason(negotiation, peers, selector::isUnreachable)));
+                                Refusals.findExhaustionReason(
+                                        negotiation,
+                                        Refusals.listRemainingCandidates(peers, leases),
+                                        selector::isUnreachable)));
             }
             return;
         }

@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.peer.LoadEstimate;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
@@ -66,10 +67,17 @@ public final class Refusals {
                 .build();
     }
 
+    /** A removed site stays a candidate until the directory changes, but is no reason to try again. */
+    static List<Peer> listRemainingCandidates(PeerTable peers, SiteLeaseGrantor leases) {
+        return peers.getCandidates().stream()
+                .filter(peer -> !leases.isRemoved(peer.getId()))
+                .toList();
+    }
+
     /** Returns why there is nobody left to ask. */
-    static RefusalReason findExhaustionReason(Negotiation negotiation, PeerTable peers, Predicate<Peer> isUnreachable) {
-        List<Peer> others =
-                peers.getCandidates().stream().filter(negotiation::allowsSite).toList();
+    static RefusalReason findExhaustionReason(
+            Negotiation negotiation, List<Peer> candidates, Predicate<Peer> isUnreachable) {
+        List<Peer> others = candidates.stream().filter(negotiation::allowsSite).toList();
         List<Peer> withinLimit =
                 others.stream().filter(negotiation::isWithinLimit).toList();
         List<Peer> withModel = withinLimit.stream()
@@ -89,7 +97,7 @@ public final class Refusals {
 
     /** Returns why a negotiation ends at its deadline. More time would not have found a model that no site has. */
     static RefusalReason findDeadlineReason(Negotiation negotiation, PeerTable peers) {
-        RefusalReason reason = findExhaustionReason(negotiation, peers, _ -> false);
+        RefusalReason reason = findExhaustionReason(negotiation, peers.getCandidates(), _ -> false);
         return reason == RefusalReason.REFUSAL_REASON_UNKNOWN_MODEL
                 ? reason
                 : RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;

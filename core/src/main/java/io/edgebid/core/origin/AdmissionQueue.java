@@ -5,6 +5,7 @@ import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.RefusalReason;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -53,6 +54,7 @@ public final class AdmissionQueue {
             .thenComparingLong(Entry::firstSentNanos)
             .thenComparingLong(Entry::sequenceNumber));
     private final NavigableMap<Integer, Long> refusalNanosByPriority = new TreeMap<>();
+    private final NavigableMap<Integer, Long> admissionNanosByPriority = new TreeMap<>();
     private long sequenceNumber;
     private long backlogStartNanos;
 
@@ -66,7 +68,7 @@ public final class AdmissionQueue {
      */
     void enqueue(String idempotencyKey, int priority, long firstSentNanos, Runnable onAdmitted, Runnable onRefused) {
         if (waiting.isEmpty() && hasRoom()) {
-            admit(idempotencyKey, onAdmitted);
+            admit(idempotencyKey, priority, onAdmitted);
             return;
         }
         if (waiting.isEmpty()) {
@@ -115,7 +117,7 @@ public final class AdmissionQueue {
             Entry entry = waiting.first();
             if (computeDeadline(entry) > context.getNowNanos()) {
                 remove(entry);
-                admit(entry.key(), entry.onAdmitted());
+                admit(entry.key(), entry.priority(), entry.onAdmitted());
                 admitted = true;
             } else if (refusedCount++ < MAX_REFUSALS_PER_BATCH) {
                 refuse(entry);
@@ -145,8 +147,12 @@ public final class AdmissionQueue {
 
     /** Refusals of less urgent requests do not count, so an urgent burst is taken whole during their overload. */
     private boolean isOverloaded(int priority) {
-        for (long refusalNanos : refusalNanosByPriority.tailMap(priority, true).values()) {
-            if (context.getAge(refusalNanos) < Timing.BURST_DURATION) {
+        return containsRecent(refusalNanosByPriority.tailMap(priority, true).values());
+    }
+
+    private boolean containsRecent(Collection<Long> timesNanos) {
+        for (long timeNanos : timesNanos) {
+            if (context.getAge(timeNanos) < Timing.BURST_DURATION) {
                 return true;
             }
         }
@@ -159,7 +165,11 @@ public final class AdmissionQueue {
         boolean standing = context.getAge(backlogStartNanos) > Timing.DECISION_DEADLINE
                 && entry.priority() == waiting.last().priority();
         long deadlineNanos = entry.firstSentNanos() + MAX_AGE;
-        return standing || isOverloaded(entry.priority())
+        // While less urgent requests are admitted, this priority has room to gain by waiting.
+        return (standing || isOverloaded(entry.priority()))
+                        && !containsRecent(admissionNanosByPriority
+                                .headMap(entry.priority())
+                                .values())
                 ? Math.min(deadlineNanos, entry.enqueuedNanos() + OVERLOAD_TIMEOUT)
                 : deadlineNanos;
     }
@@ -178,7 +188,8 @@ public final class AdmissionQueue {
         return window.hasRoom(admissionsByKey.size(), isSaturated());
     }
 
-    private void admit(String idempotencyKey, Runnable onAdmitted) {
+    private void admit(String idempotencyKey, int priority, Runnable onAdmitted) {
+        admissionNanosByPriority.put(priority, context.getNowNanos());
         admissionsByKey.put(idempotencyKey, new Admission(context.getNowNanos(), context.getTotalSyncNanos()));
         window.recordAdmission(admissionsByKey.size());
         onAdmitted.run();

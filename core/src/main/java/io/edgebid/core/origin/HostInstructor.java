@@ -73,7 +73,8 @@ final class HostInstructor {
             sendConfirm(task);
         } else {
             // A revoked host that comes back can hand its tasks over without the wait, or the witnesses.
-            context.send(host, Placements.createSuspend(task));
+            context.send(
+                    host, Placements.createSuspend(task, task.getPreparation().hasRequest()));
             if (MoveState.of(task) instanceof MoveState.CuttingOver(Placement winner) && !winner.getCommitted()) {
                 sendPrepare(task, winner, Prepare.newBuilder());
             }

@@ -134,13 +134,14 @@ public final class MoveCoordinator {
                 && !Checkpoints.isTooLarge(task.getCheckpointError());
     }
 
-    /** Returns whether the task's preparations have failed so often that a move which no client asks for must wait. */
+    /** Returns whether the task's preparations have failed so often, or so recently, that a move which no client asks for must wait. */
     public boolean isBackingOff(TaskRecord task) {
-        return origin.getPreparations()
-                .getFailedWinners()
-                .isBackingOff(
-                        task.getSpec().getId(),
-                        task.hasOwedMove() && !task.getOwedMove().hasSpec());
+        return origin.getPreparations().getLostWinners().isWaiting(task)
+                || origin.getPreparations()
+                        .getFailedWinners()
+                        .isBackingOff(
+                                task.getSpec().getId(),
+                                task.hasOwedMove() && !task.getOwedMove().hasSpec());
     }
 
     /** Returns whether neither another move nor an unreachable host is in the way of a move. */
@@ -254,7 +255,10 @@ public final class MoveCoordinator {
                 cause,
                 context.getSiteId(),
                 startNanos + Timing.DECISION_DEADLINE);
-        return new Move(task.getSpec(), demand, request);
+        String answeredSite = request == null && demand.targetSite() == null
+                ? origin.getPreparations().getLostWinners().findSite(task, cause)
+                : null;
+        return new Move(task.getSpec(), answeredSite == null ? demand : demand.withTargetSite(answeredSite), request);
     }
 
     void start(Move move) {

@@ -82,8 +82,12 @@ public final class Placements {
                 && task.getOwedMove().getSpec().equals(winner.getSpec());
     }
 
-    static SiteMessage.Builder createSuspend(TaskRecord task) {
-        return createSuspend(toAttempt(task.getSpec().getId(), task.getPlacement()), task.getEpoch());
+    /** {@code refusable} means that the move's request is still open. */
+    static SiteMessage.Builder createSuspend(TaskRecord task, boolean refusable) {
+        SiteMessage.Builder message =
+                createSuspend(toAttempt(task.getSpec().getId(), task.getPlacement()), task.getEpoch());
+        message.getSuspendBuilder().setRefusable(refusable);
+        return message;
     }
 
     static SiteMessage.Builder createSuspend(Attempt attempt, long epoch) {

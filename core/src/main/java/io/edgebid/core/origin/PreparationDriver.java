@@ -54,6 +54,9 @@ public final class PreparationDriver {
         long requestId;
 
         long prepareDueNanos;
+        /** The winner has been asked for a reply just before the cutover deadline. */
+        boolean winnerQueried;
+
         long requestDueNanos;
         long noticeDueNanos = Timing.NEVER;
         /** When the source reaches a duration that the winner's spec extends. */
@@ -189,7 +192,9 @@ public final class PreparationDriver {
             preparations.abortPreparation(task, AbortCause.LATENCY_LIMIT);
             return;
         }
-        if (nowNanos >= tasks.getCutoverNanos(task)) {
+        // A source that stopped for a lost winner would only restart in place.
+        if (nowNanos >= tasks.getCutoverNanos(task)
+                && !hosts.isSilent(task.getPreparation().getWinner().getSite())) {
             preparations.startUnpreparedCutover(task, /* forced= */ true);
             return;
         }
@@ -206,7 +211,9 @@ public final class PreparationDriver {
         if (task.getCutoverDeadline().getTimeoutNanos() - (cutoverNanos - nowNanos) >= DEADLINE_SAVE_INTERVAL) {
             preparations.saveDeadline(task.toBuilder(), cutoverNanos);
         }
-        if (nowNanos >= transfer.prepareDueNanos) {
+        boolean queryDue = !transfer.winnerQueried && nowNanos >= cutoverNanos - Timing.LEADER_CHANGE_TIMEOUT;
+        transfer.winnerQueried |= queryDue;
+        if (queryDue || nowNanos >= transfer.prepareDueNanos) {
             sendPrepare(task, transfer);
         }
         if (transfer.requestId != 0 && nowNanos >= transfer.requestDueNanos) {

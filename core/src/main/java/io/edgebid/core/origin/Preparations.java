@@ -30,6 +30,7 @@ final class Preparations {
     private final TaskWriter writer;
     private final EventRecorder events;
     private final FailedWinners failedWinners;
+    private final LostWinners lostWinners;
 
     Preparations(
             LeaderContext context,
@@ -45,6 +46,7 @@ final class Preparations {
         this.writer = writer;
         this.events = events;
         this.failedWinners = new FailedWinners(context);
+        this.lostWinners = new LostWinners(context, hosts);
     }
 
     /** A client is told that a task on a silent host has not moved. Any other move waits, since that host may be stopping it. */
@@ -188,6 +190,7 @@ final class Preparations {
             return task;
         }
         Preparation preparation = task.getPreparation();
+        lostWinners.recordAbort(task, cause);
         if (cause.equals(AbortCause.REPLACED)) {
             hosts.sendAcknowledgedRelease(task.getSpec().getId(), preparation.getWinner());
         } else {
@@ -198,6 +201,10 @@ final class Preparations {
             writer.refuseDecided(task, preparation.getRequest(), preparation.getWinner(), cause.reason());
         }
         return TaskWriter.markFault(task).clearPreparation();
+    }
+
+    LostWinners getLostWinners() {
+        return lostWinners;
     }
 
     FailedWinners getFailedWinners() {

@@ -6,6 +6,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveState.CuttingOver;
@@ -134,8 +135,14 @@ final class Suspensions {
         if (requiresForwardingUplink(task, winner) && tryCommitWinner(move, /* early= */ true)) {
             return;
         }
-        context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
+        sendSuspend(move, task);
         context.schedule(isOnAbsentMachine(task) ? 0 : Timing.REPLY_TIMEOUT, () -> reviewSuspension(move));
+    }
+
+    private void sendSuspend(Move move, TaskRecord task) {
+        // An older ledger cannot decide a move before its task has stopped.
+        boolean refusable = move.request != null && context.getLedger().hasFormat(Formats.RELEASE_0_3);
+        context.send(task.getPlacement().getSite(), Placements.createSuspend(task, refusable));
     }
 
     private boolean requiresForwardingUplink(TaskRecord task, Placement winner) {
@@ -169,7 +176,7 @@ final class Suspensions {
         }
         // A message to this site cannot be lost.
         if (!context.isLocal(task.getPlacement().getSite())) {
-            context.send(task.getPlacement().getSite(), Placements.createSuspend(task));
+            sendSuspend(move, task);
         }
         context.scheduleAt(
                 Math.min(nowNanos + Timing.REPLY_TIMEOUT, nowNanos < dueNanos ? dueNanos : overdueNanos),

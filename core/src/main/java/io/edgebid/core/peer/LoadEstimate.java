@@ -55,7 +55,11 @@ public final class LoadEstimate {
 
     /** Returns whether the task fits by the last report, or by the declared size if there is none. */
     public boolean fitsReported(Resources demand) {
-        return reported.countFits(demand) > 0;
+        return countReportedFits(demand) > 0;
+    }
+
+    public int countReportedFits(Resources demand) {
+        return reported.countFits(demand);
     }
 
     public boolean fitsDeclared(Resources demand) {

@@ -2,6 +2,7 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.health.RoomOption;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
@@ -75,7 +76,7 @@ public final class CapacityReclaimer {
     private final PlanBackoff backoff;
     private final List<Waiter> waiters = new ArrayList<>();
     /** Those of this review's plans, since each makes room for one task only. */
-    private final Set<Reservation> predecessors = new HashSet<>();
+    private final Set<Long> predecessorHoldIds = new HashSet<>();
 
     private final ScanBudget scanBudget = new ScanBudget();
 
@@ -104,7 +105,7 @@ public final class CapacityReclaimer {
         }
         waiters.sort(Comparator.comparing(waiter -> waiter.spec, Demand.URGENCY_ORDER));
         claims.clearEvictionClaims();
-        predecessors.clear();
+        predecessorHoldIds.clear();
         Leaving leaving = findLeaving();
         boolean evicted = false;
         int waitingCount = 0;
@@ -148,7 +149,7 @@ public final class CapacityReclaimer {
 
     private boolean startPlan(Waiter waiter, Plan plan) {
         if (plan.predecessor() != null) {
-            predecessors.add(plan.predecessor());
+            predecessorHoldIds.add(plan.predecessor().getHoldId());
         }
         claims.addEvictionClaim(
                 plan.option().machine(),
@@ -199,11 +200,12 @@ public final class CapacityReclaimer {
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             for (RoomOption option : capacity.listRoomOptions(machine, waiter.spec)) {
                 Resources room = option.room()
+                        .minus(sumNeededWeights(option, leaving))
                         .minus(claimed.getOnMachine(machine))
                         .plus(leaving.resources().getOnMachine(machine));
                 Resources deficit = demand.withoutUplink().getExcessOver(room);
                 Reservation predecessor = findPredecessor(option, leaving);
-                if (deficit.isZero() && siteDeficit.isZero() && (option.fullServer() == null || predecessor != null)) {
+                if (deficit.isZero() && siteDeficit.isZero() && (!option.serverFull() || predecessor != null)) {
                     return new Plan(option, List.of(), predecessor);
                 }
                 deficitsByOption.put(option, deficit);
@@ -240,14 +242,20 @@ public final class CapacityReclaimer {
             RoomOption option,
             Resources machineDeficit,
             Resources siteDeficit,
-            List<Reservation> candidates,
+            List<Reservation> evictable,
             Leaving leaving) {
         EvictionChoice choice = leaving.choice();
+        // The waiting task needs the weights of its own server, so no eviction frees them.
+        List<Reservation> candidates = evictable.stream()
+                .map(task -> option.isOnServer(task)
+                        ? task.toBuilder().clearWeightsMib().build()
+                        : task)
+                .toList();
         List<Reservation> chosen = new ArrayList<>();
         Reservation predecessor = findPredecessor(option, leaving);
-        if (option.fullServer() != null && predecessor == null) {
-            List<Reservation> ranked = choice.rank(
-                    candidates.stream().filter(option::isOnFullServer).toList(), machineDeficit);
+        if (option.serverFull() && predecessor == null) {
+            List<Reservation> ranked =
+                    choice.rank(candidates.stream().filter(option::isOnServer).toList(), machineDeficit);
             if (ranked.isEmpty()) {
                 return null;
             }
@@ -256,7 +264,16 @@ public final class CapacityReclaimer {
         }
         boolean sufficient = addEvictions(chosen, candidates.stream().filter(option::isUsedBy), machineDeficit, choice)
                 && addEvictions(chosen, candidates.stream(), siteDeficit, choice);
-        return sufficient && chosen.size() <= MAX_EVICTION_COUNT ? new Plan(option, chosen, predecessor) : null;
+        return sufficient && chosen.size() <= MAX_EVICTION_COUNT && choice.hasRoomForAll(chosen)
+                ? new Plan(option, chosen, predecessor)
+                : null;
+    }
+
+    /** Returns the weights that the leaving tasks free, and that the waiting task would commit again. */
+    private Resources sumNeededWeights(RoomOption option, Leaving leaving) {
+        FreedWeights weights = new FreedWeights(context.getLedger().getCapacity());
+        leaving.tasks().stream().filter(option::isOnServer).forEach(weights::add);
+        return new Resources(0, weights.getTotalMib(), 0);
     }
 
     /** Adds the candidates that {@code deficit} still needs to {@code chosen}, and returns whether they suffice. */
@@ -270,10 +287,10 @@ public final class CapacityReclaimer {
     }
 
     private @Nullable Reservation findPredecessor(RoomOption option, Leaving leaving) {
-        return option.fullServer() == null
+        return !option.serverFull()
                 ? null
                 : leaving.tasks().stream()
-                        .filter(task -> option.isOnFullServer(task) && !predecessors.contains(task))
+                        .filter(task -> option.isOnServer(task) && !predecessorHoldIds.contains(task.getHoldId()))
                         .findFirst()
                         .orElse(null);
     }

@@ -113,6 +113,29 @@ final class EvictionChoice {
                 .isPresent();
     }
 
+    /**
+     * Returns false if the load reports show that this site's own tasks among {@code chosen} cannot all leave: some of them
+     * outnumber the room for the smallest, within the loosest of their limits. A guest's origin may know other sites.
+     */
+    boolean hasRoomForAll(List<Reservation> chosen) {
+        List<TaskSpec> specs = chosen.stream()
+                .filter(reservation -> context.isLocal(reservation.getOrigin()))
+                .map(Reservation::getSpec)
+                .toList();
+        return specs.stream().allMatch(spec -> {
+            Resources size = Resources.of(spec);
+            long competitorCount = specs.stream()
+                    .filter(other ->
+                            size.fitsIn(Resources.of(other)) && other.getLatencyLimitMs() <= spec.getLatencyLimitMs())
+                    .count();
+            return competitorCount
+                    <= listNearestFirst().stream()
+                            .filter(peer -> peer.isWithinLimit(Timing.fromLatencyLimit(spec.getLatencyLimitMs())))
+                            .mapToLong(peer -> peer.getLoad().countReportedFits(size))
+                            .sum();
+        });
+    }
+
     /** Returns whether the sites within the limit report warm room for more than {@code takenCount} tasks. */
     private boolean hasWarmDestination(TaskSpec spec, long takenCount) {
         Map.Entry<Long, Peer> farthest = warmSitesByModel

@@ -89,6 +89,8 @@ final class RunningExecution {
     /** Ends the execution because a lease is over. A task that has completed stays so. */
     void kill() {
         killed = true;
+        // It is no longer ready, although its executor may take long to see the exit.
+        revision++;
         if (hasCompleted()) {
             stopReason = StopReason.STOP_REASON_COMPLETED;
         } else if (stopReason == null) {
@@ -174,7 +176,7 @@ final class RunningExecution {
             revision++;
         }
         return createStatus(progress, revision)
-                .setPhase(progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
+                .setPhase(killed || progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
                 .setCheckpoint(
                         withState
                                 ? checkpoints.createCheckpoint(runningTime)

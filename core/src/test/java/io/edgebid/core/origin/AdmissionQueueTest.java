@@ -138,6 +138,21 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void urgentRequestThatArrivesOverdueDoesNotShortenTheWaitOfOthers() {
+        server = createServer(2_000);
+        priorityByIndex = index -> index % 10 == 0 ? 9 : 5;
+        var _ = sendRequests(8_000, 3_000);
+
+        Request overdue = sendRequest(9, 1_100);
+        serverIdleMs += 300;
+        List<Request> requests = sendRequests(8_000, 3_000);
+        advanceTime(2_000);
+
+        assertThat(overdue.isAdmitted()).isFalse();
+        assertThat(requests).filteredOn(request -> request.priority == 9).allMatch(Request::isAdmitted);
+    }
+
+    @Test
     void urgentRequestsAreNeitherRefusedNorDelayedByOverload() {
         server = createServer(2_000);
         priorityByIndex = index -> index % 10 == 0 ? 9 : 5;

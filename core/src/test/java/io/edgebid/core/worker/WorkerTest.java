@@ -163,6 +163,21 @@ class WorkerTest {
     }
 
     @Test
+    void killedExecutionIsNotReportedReadyBeforeItsExit() {
+        slowStops = true;
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
+        worker.sendHeartbeat(fromMillis(100));
+        ExecutionStatus ready = reports.getLast().getExecutions(0);
+        assertThat(ready.getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_READY);
+
+        worker.step(fromMillis(12_000));
+
+        ExecutionStatus killed = reports.getLast().getExecutions(0);
+        assertThat(killed.getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STARTED);
+        assertThat(killed.getRevision()).isGreaterThan(ready.getRevision());
+    }
+
+    @Test
     void preparationWaitsForAKilledExecution() {
         slowStops = true;
         worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);

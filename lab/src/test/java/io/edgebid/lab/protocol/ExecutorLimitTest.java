@@ -9,6 +9,8 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
@@ -108,6 +110,43 @@ class ExecutorLimitTest extends AbstractProtocolTest {
 
         assertRunningAt(TASK, ORIGIN);
         assertThat(city.getTask(ORIGIN, TASK).getLastFailure()).isEmpty();
+    }
+
+    @Test
+    void refusedOffloadDoesNotMoveATaskThatCouldNotRestart() {
+        startTasksOnWithdrawnSlots();
+        var offload = city.startOffload(ORIGIN, TASK + "-0");
+        city.recordFrames(CityFixture.hasMessage(SiteMessage::hasSuspend)).awaitFrame();
+        var replies = city.interceptFrames(CityFixture.isFrom(HOST));
+
+        assertRefused(city.awaitAnswer(offload), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+        replies.stopCapture();
+        city.advanceMillis(8000);
+
+        assertExecutionSites(TASK + "-0", HOST);
+        assertRunningAt(TASK + "-0", HOST);
+    }
+
+    @Test
+    void taskThatCouldNotRestartIsOffloadedOnceThatIsAnswered() {
+        startTasksOnWithdrawnSlots();
+
+        awaitMove(city.offloadTask(ORIGIN, TASK + "-0"), SPARE);
+
+        assertExecutionSites(TASK + "-0", HOST, SPARE);
+    }
+
+    private void startTasksOnWithdrawnSlots() {
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(createSiteWithOneWorker(HOST, 2))
+                .addSites(SPARE)
+                .startCity();
+        // It loads the model, so that a move there needs no preparation.
+        city.submitTask(SPARE, createTask("resident"));
+        createIds(TASK, 2).forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id), HOST), HOST));
+        city.getSimulation().redeclareSite(createSiteWithOneWorker(HOST, 1), () -> 0);
+        city.advanceMillis(10_000);
     }
 
     private void startLimitedCity(int maxExecutionCount, int maxSlotsPerExecution) {

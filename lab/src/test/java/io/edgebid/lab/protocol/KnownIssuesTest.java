@@ -5,11 +5,8 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.ledger.CapacityChange;
-import io.edgebid.core.model.SitePolicy;
-import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
-import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.recorder.LedgerLine;
@@ -102,61 +99,6 @@ class KnownIssuesTest {
         city.advanceMillis(3100);
 
         requirePromise(city.listLedgerLines(HOST).getLast().event() == CapacityChange.Kind.RELEASE);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A silent winner is replaced", withExceptions = BrokenPromiseException.class)
-    void moveEndsAtTheAnsweredSiteAfterAShortCut() {
-        SitePolicy noCache = SitePolicy.NONE.withCacheFraction(0);
-        CityFixture.Builder builder = CityFixture.builder();
-        List.of(ORIGIN, HOST, SPARE)
-                .forEach(site -> builder.addSite(AbstractProtocolTest.createSiteWithPolicy(site, 1, noCache)));
-        city = builder.startCity();
-        city.submitTask(ORIGIN, createTask(TASK).setMemoryMib(12_288));
-        city.advanceMillis(5000);
-        Answer answer = city.offloadTask(ORIGIN, TASK);
-        assertThat(answer.getPreparing()).isTrue();
-
-        city.partitionSites(answer.getSite());
-        city.advanceMillis(3000);
-        city.healCuts();
-        city.advanceMillis(15_000);
-
-        requirePromise(city.listRunningSites(TASK).equals(List.of(answer.getSite())));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A plan counts the waiting task's own weights as freed",
-            withExceptions = BrokenPromiseException.class)
-    void makingRoomKeepsTheOnlyTaskOfTheNeededServer() {
-        city = CityFixture.builder()
-                .addSite(AbstractProtocolTest.createSiteWithOneWorker(ORIGIN, 4))
-                .addSites(HOST)
-                .startCity();
-        city.getNode(ORIGIN, 3)
-                .getProcessModel()
-                .setModelServers(List.of(ModelServerLimits.newBuilder()
-                        .setModel("llm")
-                        .setWeightsMib(6000)
-                        .setMaxTasks(8)
-                        .build()));
-        city.advanceMillis(1000);
-        city.submitTask(
-                ORIGIN, createTask("chat").setModel("llm").setMemoryMib(100).setPriority(0));
-        city.submitTask(ORIGIN, createTask(TASK).setMemoryMib(9000).setPriority(1));
-        city.advanceMillis(5000);
-
-        city.submitTask(
-                ORIGIN,
-                createTask("urgent")
-                        .setModel("llm")
-                        .setMemoryMib(4000)
-                        .setLatencyLimitMs(5)
-                        .setPriority(9));
-        city.advanceMillis(3000);
-
-        requirePromise(city.listExecutions("chat").size() == 1);
     }
 
     private static void requirePromise(boolean kept) {

@@ -7,12 +7,16 @@ import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full origin moves a task with a loose limit for a submission that can run nowhere else. */
 class MakeRoomTest extends AbstractProtocolTest {
@@ -79,7 +83,7 @@ class MakeRoomTest extends AbstractProtocolTest {
     void pendingTaskDoesNotRepeatEvictionsThatAreShedBack() {
         city = CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(null, null, null, null, null, 1.0, null)))
-                .addSite(createSiteWithPolicy(SPARE, 1, new SitePolicy(0.5, null, null, null, null, null, null)))
+                .addSite(createCappedSpare())
                 .addSite(createSiteWithOneWorker(HOST, 2))
                 .startCity();
         placeTasks(ORIGIN, "small", 2, ORIGIN);
@@ -103,6 +107,50 @@ class MakeRoomTest extends AbstractProtocolTest {
         assertRunningAt(TASK, HOST);
     }
 
+    @Test
+    void evictsNothingIfTheOtherSitesReportRoomForOnlySome() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 2))
+                .addSite(createSiteWithOneWorker(SPARE, 1))
+                .startCity();
+        placeTasks(ORIGIN, "small", 2, ORIGIN);
+        city.advanceMillis(5000);
+
+        Answer answer = city.submitTask(ORIGIN, createTightTask(TASK).setAcceleratorSlots(2));
+        city.advanceMillis(3000);
+
+        assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_REFUSED);
+        createIds("small", 2).forEach(id -> assertExecutionSites(id, ORIGIN));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a new leader does not know which plans have failed",
+            withExceptions = AssertionError.class)
+    void newLeaderDoesNotRepeatEvictionsThatAreShedBack() {
+        city = CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(null, null, null, null, null, 1.0, null)))
+                .addSite(createCappedSpare())
+                .addSite(createSiteWithOneWorker(HOST, 2))
+                .startCity();
+        placeTasks(ORIGIN, "small", 2, ORIGIN);
+        city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setLatencyLimitMs(50));
+        city.partitionSites(HOST);
+        city.advanceMillis(15_000);
+
+        city.getLeader(ORIGIN).kill();
+        city.advanceMillis(15_000);
+
+        assertThat(createIds("small", 2))
+                .map(id -> city.listExecutions(id).size())
+                .containsExactlyInAnyOrder(1, 3);
+    }
+
+    /** It reports two free slots, but admits one guest, which takes it past its high watermark. */
+    private static CitySite createCappedSpare() {
+        return createSiteWithPolicy(SPARE, 2, new SitePolicy(0.4, null, null, null, 0.5, null, null));
+    }
+
     private void assertNothingInterrupted() {
         city.advanceMillis(3000);
         for (String id : List.of("immovable", "loose-0", "loose-1")) {
@@ -119,7 +167,7 @@ class MakeRoomTest extends AbstractProtocolTest {
     void evictionThatEndsAfterItsPlanWasRefusedIsNotRepeated() {
         city = CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(null, null, null, null, null, 1.0, null)))
-                .addSite(createSiteWithPolicy(SPARE, 1, new SitePolicy(0.5, null, null, null, null, null, null)))
+                .addSite(createCappedSpare())
                 .addSite(createSiteWithOneWorker(HOST, 2))
                 .addLink(ORIGIN, SPARE, 40)
                 .startCity();

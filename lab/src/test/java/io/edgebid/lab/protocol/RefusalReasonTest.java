@@ -16,6 +16,8 @@ import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,34 @@ class RefusalReasonTest extends AbstractProtocolTest {
 
         assertRefused(answer, REFUSAL_REASON_NO_CAPACITY);
         assertThat(answer.getCandidatesList()).map(CandidateView::getReason).containsExactly(DECLINE_REASON_SHEDDING);
+    }
+
+    @Test
+    void removedSiteIsNotTheReason() {
+        city = CityFixture.builder().addSites(ORIGIN, HOST).addSite(SPARE, 3, 0).startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+        city.advanceMillis(10_000);
+        assertRefused(city.offloadTask(ORIGIN, TASK), RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE);
+
+        city.callSite(ORIGIN, ClientRequest.newBuilder().setRemoveSiteId(HOST));
+
+        assertRefused(city.offloadTask(ORIGIN, TASK), REFUSAL_REASON_NO_CAPACITY);
+    }
+
+    @Test
+    void roomThatIsNewerThanEveryLoadReportIsFound() {
+        List<String> sites = createIds("site", 12);
+        CityFixture.Builder builder = CityFixture.builder().addSite(ORIGIN, 3, 0);
+        sites.forEach(site -> builder.addSite(createSiteWithOneWorker(site, 1)));
+        city = builder.startCity();
+        sites.forEach(site -> city.submitTask(site, createTask(site)));
+        city.advanceMillis(10_000);
+        assertRefused(city.submitTask(ORIGIN, createTask("early")), REFUSAL_REASON_NO_CAPACITY);
+
+        city.cancelTask(sites.getLast(), sites.getLast());
+
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), sites.getLast());
     }
 
     private Answer assertPredictedRefusal(TaskSpec.Builder task, RefusalReason expectedReason) {

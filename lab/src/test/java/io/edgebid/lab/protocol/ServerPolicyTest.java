@@ -178,6 +178,65 @@ class ServerPolicyTest extends AbstractProtocolTest {
         assertThat(announcements.listFrames()).hasSize(1);
     }
 
+    @Test
+    void makingRoomKeepsTheOnlyTaskOfTheNeededServer() {
+        startCity(SitePolicy.NONE, SitePolicy.NONE);
+        setServers(6000, 8);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-0", 16_384), 0);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-1", 16_384), 1);
+        city.submitPinnedTask(ORIGIN, createServerTask("chat", "llm-0").setPriority(0), 2);
+        city.submitPinnedTask(ORIGIN, createTask(TASK).setMemoryMib(9000).setPriority(1), 2);
+        city.advanceMillis(5000);
+
+        assertPlaced(city.submitTask(ORIGIN, createLocalTask("urgent", 4000).setModel("llm-0")), ORIGIN);
+
+        assertExecutionSites("chat", ORIGIN);
+        assertExecutionSites(TASK, ORIGIN, HOST);
+    }
+
+    @Test
+    void drainedTaskDoesNotTakeTheRoomThatIsBeingMade() {
+        startCity(SitePolicy.NONE, SitePolicy.NONE);
+        city.submitPinnedTask(ORIGIN, createLocalTask("drained", 8000), 0);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-0", 8384), 0);
+        city.submitPinnedTask(ORIGIN, createLocalTask("local-1", 16_384), 1);
+        city.submitPinnedTask(ORIGIN, createTask("quick").setMemoryMib(8192).setPriority(0), 2);
+        city.getNode(ORIGIN, 2).getProcessModel().setStopNanos(Timing.fromMillis(600));
+        city.submitPinnedTask(ORIGIN, createTask("slow").setMemoryMib(8192).setPriority(0), 2);
+        city.advanceMillis(5000);
+
+        var urgent = city.startSubmit(ORIGIN, createLocalTask("urgent", 12_000));
+        city.advanceMillis(200);
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(0).setDraining(true));
+
+        assertPlaced(city.awaitAnswer(urgent), ORIGIN);
+    }
+
+    @Test
+    void pendingTaskClaimsTheWeightsOfItsServer() {
+        startCity(SitePolicy.NONE, SitePolicy.NONE);
+        setServers(12_000, 8);
+        for (int machine = 0; machine < 3; machine++) {
+            city.submitPinnedTask(ORIGIN, createLocalTask("local-" + machine, 16_384), machine);
+        }
+        city.submitPinnedTask(HOST, createLocalTask("resident", 16_384), 0);
+        createIds("small", 2)
+                .forEach(id ->
+                        city.submitPinnedTask(HOST, createLocalTask(id, 8192).setPriority(0), 1));
+        assertPlaced(city.submitTask(ORIGIN, createServerTask(TASK, "llm-0").setPriority(9)), HOST);
+        city.getNode(HOST, 2).cutPower();
+        city.advanceMillis(6000);
+
+        city.cancelTask(HOST, "small-0");
+        Answer answer =
+                city.submitTask(HOST, createLocalTask("unimportant", 6000).setPriority(0));
+        city.cancelTask(HOST, "small-1");
+        city.advanceMillis(2000);
+
+        assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_REFUSED);
+        assertRunningAt(TASK, HOST);
+    }
+
     private void startCity(SitePolicy originPolicy, SitePolicy hostPolicy) {
         List<MachineGroup> machines = List.of(new MachineGroup(3, 16, 16_384));
         city = CityFixture.builder()

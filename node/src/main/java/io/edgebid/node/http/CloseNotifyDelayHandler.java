@@ -5,13 +5,15 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds a client's {@code close_notify} from the TLS handler while responses are due. In TLS 1.3 that alert closes
  * only the client's direction, but Netty's OpenSSL engine closes both.
  *
- * <p>The alert is encrypted, so it is recognized by its size. Data of that size is only delayed.
+ * <p>The alert is encrypted, so it is recognized by its size. Data of that size is only delayed. Of an alert that arrives
+ * in parts, only the last is withheld, without which the TLS handler cannot read it.
  */
 final class CloseNotifyDelayHandler extends ChannelInboundHandlerAdapter {
     private static final int HEADER_BYTES = 5;
@@ -21,6 +23,9 @@ final class CloseNotifyDelayHandler extends ChannelInboundHandlerAdapter {
     private static final int[] PAYLOAD_SIZES = {19, 35};
 
     private final ResponseQueue responses;
+    /** The last bytes of the input so far, as many as the largest alert has. */
+    private final ByteBuffer tail = ByteBuffer.allocate(HEADER_BYTES + PAYLOAD_SIZES[PAYLOAD_SIZES.length - 1]);
+
     private byte @Nullable [] withheldRecord;
 
     CloseNotifyDelayHandler(ResponseQueue responses) {
@@ -41,27 +46,34 @@ final class CloseNotifyDelayHandler extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         forwardWithheldRecord(context);
         ByteBuf input = (ByteBuf) message;
-        int recordIndex = findTrailingAlert(input);
-        if (recordIndex < 0) {
+        appendToTail(input);
+        int alertBytes = findTrailingAlertBytes();
+        if (alertBytes == 0) {
             context.fireChannelRead(input);
             return;
         }
+        int recordIndex = Math.max(input.readerIndex(), input.writerIndex() - alertBytes);
         withheldRecord = ByteBufUtil.getBytes(input, recordIndex, input.writerIndex() - recordIndex);
         context.fireChannelRead(input.writerIndex(recordIndex));
         forwardIfNoResponseIsDue(context);
     }
 
-    /** Returns the index of the record that ends {@code input} if it may be an alert, and otherwise -1. */
-    private static int findTrailingAlert(ByteBuf input) {
+    private void appendToTail(ByteBuf input) {
+        byte[] bytes = tail.array();
+        int addedCount = Math.min(input.readableBytes(), bytes.length);
+        System.arraycopy(bytes, addedCount, bytes, 0, bytes.length - addedCount);
+        input.getBytes(input.writerIndex() - addedCount, bytes, bytes.length - addedCount, addedCount);
+    }
+
+    /** Returns the length of the record that ends the input if it may be an alert, and otherwise 0. */
+    private int findTrailingAlertBytes() {
         for (int size : PAYLOAD_SIZES) {
-            int index = input.writerIndex() - size - HEADER_BYTES;
-            if (index >= input.readerIndex()
-                    && input.getMedium(index) == HEADER_PREFIX
-                    && input.getShort(index + 3) == size) {
-                return index;
+            int index = tail.capacity() - size - HEADER_BYTES;
+            if (tail.getInt(index) >>> Byte.SIZE == HEADER_PREFIX && tail.getShort(index + 3) == size) {
+                return HEADER_BYTES + size;
             }
         }
-        return -1;
+        return 0;
     }
 
     private void forwardIfNoResponseIsDue(ChannelHandlerContext context) {

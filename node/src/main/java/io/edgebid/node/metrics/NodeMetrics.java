@@ -78,6 +78,7 @@ public final class NodeMetrics {
                 sink -> node.listRunningAssignments().stream()
                         .collect(Collectors.groupingBy(Assignment::getOrigin, Collectors.counting()))
                         .forEach((origin, count) -> sink.call(count.doubleValue(), origin)));
+        new ExecutionMetrics(registry, node::listRunningAssignments);
         registry.addCounter(
                 "fenced_executions_total", "Executions stopped because their lease ended.", node::getLeaseExpiryCount);
         registry.addCounter(

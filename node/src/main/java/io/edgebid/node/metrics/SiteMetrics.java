@@ -95,6 +95,10 @@ final class SiteMetrics {
                 "ledger_index",
                 "Number of the last committed change of capacity. It falls only if data was lost.",
                 SiteStatistics::changeCount);
+        addGauge(
+                "history_id",
+                "Changes when the site continues from a backup or a forced recovery, and so may lack committed changes.",
+                SiteStatistics::historyId);
     }
 
     /** {@code newStatistics} is null unless this node leads. */

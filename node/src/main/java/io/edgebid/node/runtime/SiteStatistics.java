@@ -33,7 +33,8 @@ public record SiteStatistics(
         int pendingTaskCount,
         int holdCount,
         double oldestHoldAgeSeconds,
-        long changeCount) {
+        long changeCount,
+        long historyId) {
     /** Sums each machine's rows again, so that an error in the totals that admission uses would be visible. Only {@code site} has the capacity after a reload. */
     static SiteStatistics measureLedger(SiteView view, Site site, Ledger ledger, long nowNanos) {
         List<Machine> machines = site.machines();
@@ -70,7 +71,8 @@ public record SiteStatistics(
                 pendingTaskCount,
                 reservations.getHoldCount(),
                 measureOldestHoldAge(reservations, nowNanos),
-                ledger.getChangeCount());
+                ledger.getChangeCount(),
+                ledger.getHistoryId());
     }
 
     /** Counts the weights of each model server once. */

@@ -61,6 +61,18 @@ class HttpConformanceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 30})
+    void answersATlsConnectionWhoseCloseNotifyArrivesInParts(int splitIndex) throws Exception {
+        server.firstReplyDelayMs = 300;
+        try (TestConnection secured = server.openTlsConnection()) {
+            secured.sendText(OFFLOAD).splitWritesAt(splitIndex).shutdownOutput();
+
+            assertThat(secured.readResponse().status()).isEqualTo(200);
+            assertThat(secured.isAtEndOfStream()).isTrue();
+        }
+    }
+
     @Test
     void receivesTlsRecordsOfTheSizeOfCloseNotify() throws Exception {
         server.firstReplyDelayMs = 100;

@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.EOFException;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 
 /** A raw socket, which can send what an HTTP client library would reject. */
@@ -19,9 +23,10 @@ final class TestConnection implements AutoCloseable {
 
     record Response(int status, Map<String, String> headers, String body) {}
 
-    private final Socket tcpSocket = new Socket();
+    private final Socket tcpSocket = new SplittingSocket();
     private final Socket socket;
     private final BufferedReader reader;
+    private int splitIndex;
 
     TestConnection(SocketAddress address, SSLContext tls) throws IOException {
         tcpSocket.connect(address);
@@ -48,6 +53,12 @@ final class TestConnection implements AutoCloseable {
     /** With TLS, this sends {@code close_notify} and no FIN. */
     TestConnection shutdownOutput() throws IOException {
         socket.shutdownOutput();
+        return this;
+    }
+
+    /** Sends each later write, such as a TLS record, as two segments with a pause between them. */
+    TestConnection splitWritesAt(int index) {
+        splitIndex = index;
         return this;
     }
 
@@ -110,5 +121,23 @@ final class TestConnection implements AutoCloseable {
     public void close() throws IOException {
         socket.close();
         tcpSocket.close();
+    }
+
+    private final class SplittingSocket extends Socket {
+        @Override
+        public OutputStream getOutputStream() throws IOException {
+            return new FilterOutputStream(super.getOutputStream()) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    int firstLength = Math.min(splitIndex, length);
+                    if (firstLength > 0) {
+                        setTcpNoDelay(true);
+                        out.write(bytes, offset, firstLength);
+                        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+                    }
+                    out.write(bytes, offset + firstLength, length - firstLength);
+                }
+            };
+        }
     }
 }

@@ -24,7 +24,7 @@ class SiteMetricsTest {
                 .putWarmRoom("detector", 8)
                 .build();
         // Ten tasks are assigned, of which six are pending in a crash loop, and one is unassigned.
-        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 10, 1, 0, 0, 0));
+        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 10, 1, 0, 0, 0, 0));
 
         assertThat(new String(registry.formatMetrics(), UTF_8)
                         .replaceAll("node=\"0\",site=\"a\",?", "")

@@ -1,0 +1,24 @@
+# Two alerts could miss their violation
+
+Known from the design of the [alerts](monitoring.md).
+
+## Symptom
+
+A task that ran twice raised no alert while another task of its origin ran nowhere. A restore or a forced recovery that lost changes raised none if new changes overtook the loss between two scrapes.
+
+## Cause
+
+Both rules compare totals.
+
+## Fix
+
+Each node names the tasks that it has run for two scrapes, and `EdgebidTaskRunsTwice` counts each task's executions. A sum of hashes would need no series for each task, but never agrees between nodes under churn.
+A leader reports its history id, and `EdgebidLedgerReplaced` fires when that changes. A rollback of whole disks that nobody marks changes no id, so only the index can show it.
+
+## Tests
+
+`ExecutionMetricsTest`, two cases in `monitoring/alerts-test.yml`, and `SecuredCityTest` with a real Prometheus.
+
+## Cost
+
+One series for each running task. `EdgebidLedgerReplaced` also fires for a recovery that lost nothing.
