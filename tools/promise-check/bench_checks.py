@@ -207,11 +207,7 @@ class BenchChecker:
         cancelled = {line["task"] for line in self.record.history if line["op"] == "cancel"}
         for task in {line["task"] for line in self.requests if line["outcome"] == "placed"} - cancelled:
             runs = self.executions[task]
-            # A fault can end an execution between its completion and its exit.
-            worked_us = sum(max(0, run.end_us + STEP_PERIOD_US - run.ready_us) for run in runs)
-            was_exiting = (bool(runs) and runs[-1].stop_reason in ("lease_expired", None)
-                           and worked_us >= self.tasks[task]["duration_s"] * SECOND_US)
-            self.require(was_exiting or any(run.stop_reason == "completed" or run.end_us >= self.end_us - STEP_PERIOD_US for run in runs),
+            self.require(any(run.has_completed or run.end_us >= self.end_us - STEP_PERIOD_US for run in runs),
                          "P3.task_lost", task, runs,
                          excuse=self._find_faults(self.end_us, self.end_us) and "fault in force"
                          or not usage.has_room(self.tasks[task]) and "no capacity")

@@ -8,7 +8,7 @@ from city import RESOURCES
 from records import HOLD_LIMIT_US, STEP_PERIOD_US, compute_percentiles
 
 EXECUTION_KEYS = {"start": {"task", "site", "machine", "fencing_token"}, "step": set(), "stop": {"task", "reason"},
-                  "ready": {"task"},
+                  "ready": {"task"}, "completed": {"task"},
                   **dict.fromkeys(("model_loading", "model_loaded", "model_unloaded"), {"site", "machine", "model", "memory_mib"})}
 STOP_REASONS = {"suspended", "completed", "cancelled", "shutdown", "lease_expired"}
 LEDGER_KEYS = {"time_us", "log_index", "event", "id", "task", "machine", *RESOURCES}
@@ -119,7 +119,7 @@ def check_executions(findings, city, tasks, executions, describe_faults, clock_e
             findings.require(earlier.fencing_token < later.fencing_token, "P2.fencing_token", earlier, later)
         for earlier, later in itertools.pairwise(runs):
             faults = describe_faults(earlier.end_us, later.start_us, (earlier.site, tasks[task]["site"]))
-            findings.require(earlier.stop_reason != "completed", "P2.run_after_completion", earlier, later, faults,
+            findings.require(not earlier.has_completed, "P2.run_after_completion", earlier, later, faults,
                              excuse=faults and "fault in force")
         for run in runs:
             if findings.require(task in tasks, "P2.unknown_task", run) and run.end_us > run.start_us:

@@ -54,6 +54,8 @@ class Execution:
     stop_us: int | None = None
     stop_reason: str | None = None
     ready_us: float = math.inf
+    # Also true if a fault cut its exit short.
+    has_completed: bool = False
 
 
 def build_executions(execution_files):
@@ -72,8 +74,11 @@ def build_executions(execution_files):
                     execution.end_us = max(execution.end_us, time_us)
             elif line["event"] == "ready" and (execution := started.get(line["task"])):
                 execution.ready_us = min(execution.ready_us, time_us)
+            elif line["event"] == "completed" and (execution := started.get(line["task"])):
+                execution.has_completed = True
             elif line["event"] == "stop" and (execution := started.pop(line["task"], None)):
                 execution.stop_us, execution.stop_reason = time_us, line["reason"]
+                execution.has_completed |= line["reason"] == "completed"
                 if line["reason"] != "lease_expired" and time_us - execution.end_us <= STEP_PERIOD_US:
                     execution.end_us = time_us
     return group_by(sorted(executions, key=lambda execution: execution.start_us), lambda execution: execution.task)

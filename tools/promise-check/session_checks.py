@@ -479,8 +479,7 @@ class SessionChecker:
                 run_time_s = sum(map(self._measure_running_us, runs)) / SECOND_US
                 reported_completion = self.get_behavior(task_id) == "complete" and any(
                     report["task"] == task_id and report["last_count"] >= FINAL_COUNT for report in self.record.reports)
-                # A fault can end an execution between its completion and its exit.
-                self.require(reported_completion or any(run.stop_reason in ("completed", "lease_expired", None) for run in runs)
+                self.require(reported_completion or any(run.has_completed for run in runs)
                              and run_time_s >= task["duration_s"] - 0.01, "P3.completed_early", f"{run_time_s=}", view, runs)
                 if runs and not self.record.describe_faults(runs[0].start_us, runs[-1].end_us,
                                                             {task["site"], *(run.site for run in runs)}):

@@ -10,6 +10,9 @@ public interface ExecutionListener {
     /** The execution has its model and its state, and can produce results. Called at most once for each. */
     default void onExecutionReady(Assignment assignment, long nowNanos) {}
 
+    /** The task has completed. Called at most once, and not if the execution stops as completed at the same moment. */
+    default void onExecutionCompleted(Assignment assignment, long nowNanos) {}
+
     /** Every execution that has started and not stopped did work. */
     default void onStep(long nowNanos) {}
 

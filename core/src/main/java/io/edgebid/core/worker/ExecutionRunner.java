@@ -292,10 +292,15 @@ final class ExecutionRunner {
             if (execution.takeFirstReadiness()) {
                 listener.onExecutionReady(execution.assignment, nowNanos);
             }
-            if (execution.takeCompletion()) {
-                saved.putResult(execution.describeForDisk(), nowNanos);
-            }
+            recordCompletion(execution, nowNanos);
             changes.add(execution.describeProgress(/* withState= */ false));
+        }
+    }
+
+    private void recordCompletion(RunningExecution execution, long nowNanos) {
+        if (execution.takeCompletion()) {
+            listener.onExecutionCompleted(execution.assignment, nowNanos);
+            saved.putResult(execution.describeForDisk(), nowNanos);
         }
     }
 
@@ -352,6 +357,7 @@ final class ExecutionRunner {
                 trackExpiry(execution);
             } else if (!execution.isKilled()) {
                 execution.kill();
+                recordCompletion(execution, nowNanos);
                 leaseExpiryCount++;
                 remainingKillStepCount = KILL_TIMEOUT_STEP_COUNT;
                 listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);

@@ -162,9 +162,8 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** A completion that a fault kept from the origin ends the task's rerun on arrival, and with it a move of that rerun. */
     private boolean mayLearnOfCompletion(TaskTimeline task, String origin, Interval wait) {
         return task.executions().stream()
-                .anyMatch(completed -> completed.stopReason() == Reason.COMPLETED
-                        && completed.stopUs() < wait.startUs()
-                        && task.executions().getLast().startUs() > completed.stopUs()
+                .anyMatch(completed -> completed.completedUs() < wait.startUs()
+                        && task.executions().getLast().startUs() > completed.completedUs()
                         && run.isDisrupted(origin, completed.site(), wait)
                         && wait.startUs() <= computeDeliveryDeadlineUs(completed, origin));
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One uninterrupted run of a task on one machine.
  *
  * @param readyUs when it could first produce results, or {@link Interval#NEVER}
+ * @param completedUs when its worker first knew that the task had completed, or {@link Interval#NEVER}
  * @param endUs the last time at which it is known to have worked
  * @param stopUs the time of its stop line, or {@link Interval#NEVER}
  */
@@ -26,6 +27,7 @@ public record Execution(
         long fencingToken,
         long startUs,
         long readyUs,
+        long completedUs,
         long endUs,
         long stopUs,
         @Nullable Reason stopReason) {
@@ -36,6 +38,7 @@ public record Execution(
         // A list, because a faulty worker may start a task twice.
         Map<String, List<ExecutionLine>> startsByTask = new LinkedHashMap<>();
         Map<String, Long> readyUsByTask = new HashMap<>();
+        Map<String, Long> completedUsByTask = new HashMap<>();
         long lastStepUs = Long.MIN_VALUE;
         for (ExecutionLine line : lines) {
             switch (line.event()) {
@@ -44,20 +47,23 @@ public record Execution(
                             .computeIfAbsent(line.task(), _ -> new ArrayList<>(1))
                             .add(line);
                 case READY -> readyUsByTask.putIfAbsent(line.task(), line.timeUs());
+                case COMPLETED -> completedUsByTask.putIfAbsent(line.task(), line.timeUs());
                 case STEP -> lastStepUs = line.timeUs();
                 case STOP -> {
                     for (ExecutionLine start : startsByTask.getOrDefault(line.task(), List.of())) {
-                        consumer.accept(of(start, readyUsByTask, lastStepUs, line.timeUs(), line.reason()));
+                        consumer.accept(
+                                of(start, readyUsByTask, completedUsByTask, lastStepUs, line.timeUs(), line.reason()));
                     }
                     startsByTask.remove(line.task());
                     readyUsByTask.remove(line.task());
+                    completedUsByTask.remove(line.task());
                 }
                 case MODEL_LOADING, MODEL_LOADED, MODEL_UNLOADED -> {}
             }
         }
         for (List<ExecutionLine> starts : startsByTask.values()) {
             for (ExecutionLine start : starts) {
-                consumer.accept(of(start, readyUsByTask, lastStepUs, Interval.NEVER, null));
+                consumer.accept(of(start, readyUsByTask, completedUsByTask, lastStepUs, Interval.NEVER, null));
             }
         }
     }
@@ -65,6 +71,7 @@ public record Execution(
     private static Execution of(
             ExecutionLine start,
             Map<String, Long> readyUsByTask,
+            Map<String, Long> completedUsByTask,
             long lastStepUs,
             long stopUs,
             @Nullable Reason reason) {
@@ -81,9 +88,15 @@ public record Execution(
                 start.fencingToken(),
                 start.timeUs(),
                 readyUsByTask.getOrDefault(start.task(), Interval.NEVER),
+                completedUsByTask.getOrDefault(start.task(), reason == Reason.COMPLETED ? stopUs : Interval.NEVER),
                 endsAtStop ? Math.max(stopUs, lastWorkUs) : lastWorkUs,
                 stopUs,
                 reason);
+    }
+
+    /** Also true if a fault cut its exit short. */
+    public boolean hasCompleted() {
+        return completedUs != Interval.NEVER;
     }
 
     public boolean wasReady() {

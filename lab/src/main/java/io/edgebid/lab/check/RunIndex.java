@@ -135,7 +135,7 @@ public final class RunIndex {
     private boolean mayHaveLostCompletion(TaskTimeline task) {
         Execution last = task.executions().isEmpty() ? null : task.executions().getLast();
         return last != null
-                && last.stopReason() == ExecutionLine.Reason.COMPLETED
+                && last.hasCompleted()
                 && task.requests().stream()
                         .noneMatch(line -> line.event() instanceof WorkloadEvent.Cancel
                                 && line.answer().isDefinite()
@@ -196,7 +196,7 @@ public final class RunIndex {
     }
 
     /** Returns whether a fault at or between two sites can have had an effect during {@code interval}. */
-    boolean isDisrupted(String origin, String host, Interval interval) {
+    public boolean isDisrupted(String origin, String host, Interval interval) {
         Interval causes = interval.extendBy(FaultTimeline.MAX_LEASE_US, getClockErrorUs());
         return faults.hasMachineOutage(origin, causes)
                 || faults.hasMachineOutage(host, causes)

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RequestOutcome;
-import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.ArrayList;
@@ -121,12 +120,11 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         for (int index = 1; index < task.executions().size(); index++) {
             Execution previous = task.executions().get(index - 1);
             Execution next = task.executions().get(index);
-            if (previous.stopReason() == Reason.COMPLETED
-                    && !isCompletionUndeliverable(task, previous, next.startUs())) {
+            if (previous.hasCompleted() && !isCompletionUndeliverable(task, previous, next.startUs())) {
                 reportViolation(
                         Rule.RUN_AFTER_COMPLETION,
                         next,
-                        "after it completed on " + previous.formatLocation() + " at " + previous.stopUs() + " us");
+                        "after it completed on " + previous.formatLocation() + " at " + previous.completedUs() + " us");
             }
         }
     }
@@ -141,22 +139,24 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
                 .mapToLong(reservation -> reservation.getEndUs() + run.getClockErrorUs())
                 .filter(endUs -> endUs >= completed.endUs())
                 .reduce(rerunUs, Math::min);
+        // Its report does not wait for the exit.
+        long completedUs = Math.min(completed.completedUs(), completed.endUs());
         FaultTimeline faults = run.getFaults();
         List<Outage> outages = new ArrayList<>(faults.listMachineOutages(completed.site(), completed.machine()));
         outages.addAll(faults.listQuorumOutages(completed.site()));
         // Later outages matter only if the release can be that of a lapsed lease instead of the completion.
-        if (outages.stream().noneMatch(outage -> outage.overlaps(new Interval(completed.endUs(), releaseUs)))) {
+        if (outages.stream().noneMatch(outage -> outage.overlaps(new Interval(completedUs, releaseUs)))) {
             outages.clear();
         }
         outages.sort(Comparator.comparingLong(Outage::scheduledUs));
         // A report that was still undelivered when its worker crashed is lost, however long the rerun then takes.
-        long reportDueUs = Math.min(releaseUs, Outage.extendDeadline(completed.endUs(), MAX_DELIVERY_US, outages));
+        long reportDueUs = Math.min(releaseUs, Outage.extendDeadline(completedUs, MAX_DELIVERY_US, outages));
         // A worker that has been unreachable since the completion has delivered nothing, even after its lease has
         // lapsed.
         List<Outage> machineOutages = new ArrayList<>(faults.listMachineOutages(completed.site(), completed.machine()));
         machineOutages.sort(Comparator.comparingLong(Outage::scheduledUs));
-        long reachableUs = Math.min(rerunUs, Outage.extendDeadline(completed.endUs(), 0, machineOutages));
-        Interval undelivered = new Interval(completed.endUs(), Math.max(reportDueUs, reachableUs));
+        long reachableUs = Math.min(rerunUs, Outage.extendDeadline(completedUs, 0, machineOutages));
+        Interval undelivered = new Interval(completedUs, Math.max(reportDueUs, reachableUs));
         if (faults.hasCrash(completed.site(), completed.machine(), undelivered)) {
             return true;
         }
@@ -165,7 +165,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         if (submit != null && !submit.site().equals(completed.site())) {
             // A revocation may already be committed while the host still runs under its last grant.
             // The silence that leads to it may begin with a failover, before the disconnection.
-            Interval beforeRerun = new Interval(completed.endUs() - FaultTimeline.MAX_LEASE_US, rerunUs);
+            Interval beforeRerun = new Interval(completedUs - FaultTimeline.MAX_LEASE_US, rerunUs);
             boolean mayHaveFailover = faults.hasVoterOutage(completed.site(), beforeRerun);
             Interval revocationCauses =
                     beforeRerun.extendBy(0, (mayHaveFailover ? MAX_FAILOVER_US : 0) - MIN_REVOCATION_US);
@@ -176,7 +176,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
             }
         }
         outages.sort(Comparator.comparingLong(Outage::scheduledUs));
-        return !outages.isEmpty() && rerunUs <= Outage.extendDeadline(completed.endUs(), MAX_DELIVERY_US, outages);
+        return !outages.isEmpty() && rerunUs <= Outage.extendDeadline(completedUs, MAX_DELIVERY_US, outages);
     }
 
     private void reportViolation(Rule rule, Execution execution, String problem) {

@@ -3,9 +3,7 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.core.model.Timing;
 import io.edgebid.lab.record.HistoryLine;
-import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.List;
@@ -110,21 +108,7 @@ public record TaskTimeline(
                 && !hasCompleted();
     }
 
-    /** Returns whether an execution stopped as completed, or a fault ended one after the task had worked for its duration. */
     public boolean hasCompleted() {
-        Submit submit = findSubmit();
-        long workedUs = 0;
-        for (Execution execution : executions) {
-            workedUs += Math.max(0, execution.endUs() - execution.readyUs());
-            if (execution.stopReason() == Reason.COMPLETED
-                    || (submit != null
-                            && (execution.stopReason() == null || execution.stopReason() == Reason.LEASE_EXPIRED)
-                            && workedUs + Execution.MAX_STEP_INTERVAL_US
-                                    >= submit.durationS() * 1e6 * Timing.MIN_CLOCK_RATE
-                            && execution.endUs() > execution.readyUs())) {
-                return true;
-            }
-        }
-        return false;
+        return executions.stream().anyMatch(Execution::hasCompleted);
     }
 }

@@ -44,6 +44,8 @@ public record ExecutionLine(
     public enum Event {
         START,
         READY,
+        /** The worker knows of the completion, and the execution has yet to exit. */
+        COMPLETED,
         STEP,
         STOP,
         MODEL_LOADING,

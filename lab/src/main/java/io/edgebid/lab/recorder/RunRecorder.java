@@ -49,6 +49,11 @@ public final class RunRecorder implements NodeObserver {
     }
 
     @Override
+    public void onExecutionCompleted(Assignment assignment, long nowNanos) {
+        writeTaskEvent(Event.COMPLETED, assignment, null, nowNanos);
+    }
+
+    @Override
     public void onStep(long nowNanos) {
         sink.writeExecution(
                 new ExecutionLine(nanosToMicros.applyAsLong(nowNanos), Event.STEP, null, null, null, null, null, null));

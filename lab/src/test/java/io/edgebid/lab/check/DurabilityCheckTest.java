@@ -5,6 +5,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.TaskKind;
 import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.record.HistoryLine.Answer;
@@ -14,6 +15,7 @@ import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
+import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,19 @@ class DurabilityCheckTest extends CheckerFixture {
                             null));
         }
         assertBrokenRules(Rule.LEDGER_DIVERGENCE);
+    }
+
+    @Test
+    void taskThatCrashesJustBeforeItsDurationIsLostUnlessItsWorkerRecordedTheCompletion() {
+        Submit submit = new Submit(
+                0.0, "a", ORIGIN, TaskKind.CAMERA, "detector", 1, 100, 10, 50, 1.2, null, null, null, null, null);
+        record.addRequest(submit, createPlaced(0, ORIGIN, true))
+                .addRun("a", ORIGIN, 0, 0, 1100, null)
+                .addReady(0)
+                .addCrash(ORIGIN, 0, 1100, 9000);
+        assertBrokenRules(Rule.TASK_LOST);
+        record.addCompletion(1000);
+        assertNoViolation();
     }
 
     @Test

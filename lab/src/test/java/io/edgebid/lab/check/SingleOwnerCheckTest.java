@@ -225,6 +225,17 @@ class SingleOwnerCheckTest extends CheckerFixture {
         assertNoViolation();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, RUN_AFTER_COMPLETION", "7900,"})
+    void excusesRerunAfterACrashDuringTheExitOnlyIfTheCompletionWasRecent(long completedMs, Rule expectedRule) {
+        record.addSubmit(0, "a", createPlaced(0, ORIGIN, true))
+                .addRun("a", ORIGIN, 0, 0, 8000, null)
+                .addCompletion(completedMs)
+                .addCrash(ORIGIN, 0, 8000, 12_000)
+                .addRun("a", ORIGIN, 1, 11_500, END_MS, null);
+        assertBrokenRule(expectedRule);
+    }
+
     @Test
     void excusesEarlyRevocationOnlyIfVoterFailed() {
         record.addSubmit(0, "a", createPlaced(0, HOST, true))

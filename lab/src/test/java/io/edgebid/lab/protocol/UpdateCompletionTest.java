@@ -24,6 +24,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UpdateCompletionTest extends AbstractUpdateTest {
     private static final int OLD_DURATION_MS = 6000;
 
+    private int expectedRerunCount;
+
     @ParameterizedTest
     @ValueSource(strings = {ORIGIN, HOST})
     void extendedTaskIsCutOverWithItsStateBeforeItsOldDurationEnds(String site) {
@@ -184,6 +186,8 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         startReadyTaskAt(HOST, createTask(TASK).setDurationMs(OLD_DURATION_MS));
         city.advanceMillis(OLD_DURATION_MS - 2000);
         city.partitionSites(HOST);
+        // The origin cannot know of the completion yet.
+        expectedRerunCount = 1;
         city.runUntil(() -> states.listExecutions(TASK).size() == 2, 15_000);
         awaitReady(TASK);
         stallPreparations(preparationStallMillis);
@@ -196,13 +200,13 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         assertRunningNewVersion();
     }
 
-    /** The checker knows no versions, so it takes the new one for a rerun. */
     @Override
     @AfterEach
     void checkPromises() {
         assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
                 .filteredOn(violation -> violation.rule().isSafety())
                 .allMatch(violation -> violation.rule() == Rule.RUN_AFTER_COMPLETION);
+        assertThat(Reruns.listRepeatedCompletions(city, states, TASK)).hasSize(expectedRerunCount);
     }
 
     /** The node dies after it has reported the completion, and before a voter has fetched the final state. */

@@ -12,10 +12,13 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
+import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.StateRecorder;
+import io.edgebid.node.executor.SimulatedStates;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,10 +38,16 @@ class UpdatePropertyTest {
     private static final List<String> TASK_IDS = List.of("a", "b", "c");
     private static final int MAX_SHORT_DURATION_MS = 5000;
 
+    /** A partition of the site, or a power cut of one of its nodes, until the next repair. */
+    private record Fault(String site, double startMillis) {}
+
     /** Each PUT has its own memory_mib. These are those of the last placed one, and of later ones without an answer. */
     private final Map<String, Set<Integer>> possibleSizesByTask = new HashMap<>();
 
     private final Map<String, CompletableFuture<ClientReply>> openPuts = new HashMap<>();
+    private final List<Fault> faults = new ArrayList<>();
+    private final List<Double> repairTimesMillis = new ArrayList<>();
+
     private CityFixture city;
     private SplittableRandom random;
     /** Some PUTs have a short duration or a host, and preparations can fail. */
@@ -66,6 +75,7 @@ class UpdatePropertyTest {
         CityFixture.Builder builder = CityFixture.builder();
         SITES.forEach(site -> builder.addSite(site, 3, 4));
         city = builder.startCity();
+        StateRecorder states = new StateRecorder(city.getSimulation(), SimulatedStates.Sizer.FINAL_ONLY);
         if (Boolean.getBoolean("update.trace")) {
             city.printTrace();
         }
@@ -78,12 +88,12 @@ class UpdatePropertyTest {
         // An owed move backs off for up to 64 s.
         city.advanceMillis(100_000);
 
-        // The checker knows no versions, so it takes one that follows a completion for a rerun.
         assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
                 .filteredOn(violation -> violation.rule().isSafety())
                 .allMatch(violation -> extended && violation.rule() == Rule.RUN_AFTER_COMPLETION);
         List<TaskView> running = new ArrayList<>();
         for (String id : TASK_IDS) {
+            assertThat(Reruns.listRepeatedCompletions(city, states, id)).allMatch(this::wasHiddenByFault);
             TaskView task = city.awaitReply(
                             city.startRequest(ORIGIN, ClientRequest.newBuilder().setGetTaskId(id)))
                     .getTask();
@@ -115,6 +125,18 @@ class UpdatePropertyTest {
         }
     }
 
+    /** A fault may begin until the report has arrived. One that has ended may have caused a revocation of the running lease. */
+    private boolean wasHiddenByFault(Execution completed) {
+        double completedMillis = completed.completedUs() / 1000.0;
+        return faults.stream()
+                .filter(fault ->
+                        fault.site().equals(completed.site()) || fault.site().equals(ORIGIN))
+                .anyMatch(fault -> fault.startMillis() < completedMillis + Timing.toMillis(Timing.REPLY_TIMEOUT)
+                        && repairTimesMillis.stream()
+                                .noneMatch(repairMillis -> repairMillis > fault.startMillis()
+                                        && repairMillis < completedMillis - Timing.toMillis(Timing.SITE_LEASE)));
+    }
+
     private static long computeUplinkMbps(TaskView task, String site) {
         if (task.getSite().equals(site)) {
             return task.getSpec().getUplinkMbps();
@@ -132,10 +154,14 @@ class UpdatePropertyTest {
             case 0, 1, 2 -> sendRequest(ClientRequest.newBuilder().setOffloadTaskId(id));
             case 3 -> sendRequest(ClientRequest.newBuilder().setRecallTaskId(id));
             case 4 -> sendRequest(ClientRequest.newBuilder().setCancelTaskId(id));
-            case 5 -> city.partitionSites(site);
+            case 5 -> {
+                city.partitionSites(site);
+                faults.add(new Fault(site, city.getTimeMillis()));
+            }
             case 6 -> {
                 if (city.listNodes(site).stream().allMatch(SimulatedNode::isAlive)) {
                     city.getNode(site, random.nextInt(3)).cutPower();
+                    faults.add(new Fault(site, city.getTimeMillis()));
                 }
             }
             case 7 -> repairFaults();
@@ -183,6 +209,7 @@ class UpdatePropertyTest {
     }
 
     private void repairFaults() {
+        repairTimesMillis.add(city.getTimeMillis());
         SITES.forEach(site -> setPreparationFailures(site, Long.MAX_VALUE));
         city.healCuts();
         SITES.stream()

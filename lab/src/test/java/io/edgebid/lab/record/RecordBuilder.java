@@ -255,13 +255,21 @@ public final class RecordBuilder {
 
     /** Makes the last execution ready. */
     public RecordBuilder addReady(long timeMs) {
+        return addTaskEvent(timeMs, ExecutionLine.Event.READY);
+    }
+
+    /** Completes the task of the last execution, before that has exited. */
+    public RecordBuilder addCompletion(long timeMs) {
+        return addTaskEvent(timeMs, ExecutionLine.Event.COMPLETED);
+    }
+
+    private RecordBuilder addTaskEvent(long timeMs, ExecutionLine.Event event) {
         List<ExecutionLine> log = executionLogs.getLast();
         ExecutionLine start = log.stream()
                 .filter(line -> line.event() == ExecutionLine.Event.START)
                 .findFirst()
                 .orElseThrow();
-        return insertLine(new ExecutionLine(
-                timeMs * 1000, ExecutionLine.Event.READY, start.task(), null, null, null, null, null));
+        return insertLine(new ExecutionLine(timeMs * 1000, event, start.task(), null, null, null, null, null));
     }
 
     /** Starts the log of a process that runs no task. */

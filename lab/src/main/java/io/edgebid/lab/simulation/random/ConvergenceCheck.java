@@ -20,7 +20,6 @@ import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.check.TaskTimeline;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RequestOutcome;
-import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -198,7 +197,7 @@ final class ConvergenceCheck {
         boolean completed = hasOutcome(task, RequestOutcome.COMPLETED);
         return switch (view.getState()) {
             case TASK_STATE_COMPLETED ->
-                (!cancelled || mayHaveRerunWhenCancelled(task, run) || wasExitingWhenCancelled(task))
+                (!cancelled || mayHaveRerunWhenCancelled(task, run) || wasCompletionDelayedWhenCancelled(task, run))
                         && task.hasCompleted();
             case TASK_STATE_CANCELLED ->
                 !completed
@@ -210,14 +209,22 @@ final class ConvergenceCheck {
         };
     }
 
-    /** A completed task whose node died during its exit shows as cancelling until that node's lease is over. */
-    private static boolean wasExitingWhenCancelled(TaskTimeline task) {
-        return !hasOutcome(task, RequestOutcome.CANCELLED)
-                && !task.executions().isEmpty()
-                && task.executions().getLast().stopReason() == null
-                && task.requests().stream()
-                        .filter(line -> line.event() instanceof Cancel)
-                        .allMatch(cancel -> task.executions().getLast().endUs() < cancel.scheduledUs());
+    /** A completed task shows as cancelling while a fault keeps its completion, or the end of its exit, from its origin. */
+    private static boolean wasCompletionDelayedWhenCancelled(TaskTimeline task, RunIndex run) {
+        if (hasOutcome(task, RequestOutcome.CANCELLED) || task.executions().isEmpty()) {
+            return false;
+        }
+        Execution last = task.executions().getLast();
+        return task.requests().stream()
+                .filter(line -> line.answer().outcome() == RequestOutcome.CANCELLING)
+                .allMatch(cancel -> {
+                    long answeredUs = requireNonNull(cancel.answer().answeredUs());
+                    return last.completedUs() < answeredUs
+                            && run.isDisrupted(
+                                    ((Cancel) cancel.event()).site(),
+                                    last.site(),
+                                    new Interval(last.completedUs(), answeredUs));
+                });
     }
 
     /** A task that has completed shows as cancelling, also to a cancel, while a needless rerun of it is being released. */
@@ -227,8 +234,7 @@ final class ConvergenceCheck {
                 .filter(cancel -> cancel.answer().outcome() != RequestOutcome.COMPLETED)
                 .allMatch(cancel -> cancel.answer().outcome() != RequestOutcome.CANCELLED
                         && task.executions().stream()
-                                .anyMatch(earlier -> earlier.stopReason() == Reason.COMPLETED
-                                        && earlier.stopUs()
+                                .anyMatch(earlier -> earlier.completedUs()
                                                 < requireNonNull(cancel.answer().answeredUs())
                                         && (isRerunUnknown(cancel, earlier, run)
                                                 || task.reservations().stream()
@@ -239,7 +245,8 @@ final class ConvergenceCheck {
     /** A host may restart a task whose worker was unreachable when it completed. An origin that is cut off cannot ask it. */
     private static boolean isRerunUnknown(HistoryLine cancel, Execution completed, RunIndex run) {
         String origin = ((Cancel) cancel.event()).site();
-        Interval completion = new Interval(completed.stopUs(), completed.stopUs());
+        Interval completion =
+                new Interval(completed.completedUs(), Math.max(completed.completedUs(), completed.endUs()));
         Interval wait = new Interval(
                 cancel.scheduledUs(), requireNonNull(cancel.answer().answeredUs()));
         return !origin.equals(completed.site())
