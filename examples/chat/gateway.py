@@ -24,6 +24,7 @@ from task_follower import TaskEndedError, TaskKindError, follow_task
 MAX_MESSAGE_BYTES = 512 << 10
 DEFAULT_MAX_TOKENS = 100
 TURN_TIMEOUT_S = 600
+RESET_POLL_INTERVAL_S = 0.05
 # A message that crashes the model server would crash each machine to which its session moves.
 MAX_ATTEMPT_COUNT = 3
 
@@ -121,10 +122,21 @@ class TurnHandler(BaseHTTPRequestHandler):
     def cancel_if_disconnected(self, turn_task):
         """A turn that waits for its session writes nothing, and so would not notice."""
         asyncio.get_running_loop().remove_reader(self.connection)
-        with contextlib.suppress(OSError):
+        try:
             if self.connection.recv(1, socket.MSG_PEEK):
                 return  # The client's next request.
-        turn_task.cancel()
+            # The client may have closed only its sending direction. If it has gone, a write resets the connection.
+            if not self.headers_sent:
+                self.handle_expect_100()
+            self.cancel_after_reset(turn_task)
+        except OSError:
+            turn_task.cancel()
+
+    def cancel_after_reset(self, turn_task):
+        if self.connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            turn_task.cancel()
+        else:
+            asyncio.get_running_loop().call_later(RESET_POLL_INTERVAL_S, self.cancel_after_reset, turn_task)
 
     async def relay_reply(self, reader, writer):
         await write_message(writer, self.turn)

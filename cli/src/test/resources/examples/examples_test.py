@@ -11,6 +11,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -91,10 +92,36 @@ class ExampleTest(unittest.TestCase):
 
     def test_gateway_ends_a_waiting_turn_whose_client_has_gone(self):
         self.start_node([{"kind": "chat", "state": "pending"}])
-        connection = self.send_to_gateway().sock
-        connection.shutdown(socket.SHUT_WR)
+        client = self.send_to_gateway()
+        client.sock.shutdown(socket.SHUT_WR)
+        client.sock.recv(1, socket.MSG_PEEK)  # The turn has begun.
+        self.assertEqual(self.read_status_line(client.port).split()[1], b"409")
 
-        self.assertEqual(connection.recv(1), b"")
+        client.close()
+
+        deadline = time.monotonic() + TIMEOUT_S
+        while self.read_status_line(client.port).split()[1] == b"409":
+            self.assertLess(time.monotonic(), deadline)
+
+    def read_status_line(self, port):
+        with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as connection:
+            connection.sendall(b"POST /t HTTP/1.1\r\nContent-Length: 1\r\n\r\nx")
+            connection.shutdown(socket.SHUT_WR)
+            return connection.makefile("rb").readline()
+
+    def test_gateway_answers_a_client_that_has_closed_its_sending_direction(self):
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                self.rfile.readline()
+                self.rfile.readline()
+                self.wfile.write(b'{"prompt_token_count": 1}\n{"tokens": [1], "text": "hi"}\n{}\n')
+
+        task_port = self.start_server(socketserver.TCPServer(("127.0.0.1", 0), Handler))
+        self.start_node([{"fencing_token": 1, "site": "a", "endpoint": f"127.0.0.1:{task_port}"}])
+        client = self.send_to_gateway()
+        client.sock.shutdown(socket.SHUT_WR)
+
+        self.assertEqual(client.getresponse().read(), b"hi\n")
 
     def test_history_has_each_token_and_a_move_keeps_the_reply(self):
         chunks = self.send_turn("hello")[:-1]

@@ -128,7 +128,8 @@ final class ExecutionRecorder {
             backoff.startBackoff(ended);
         } else if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
             health.recordCompletion(reservation, lastStatus);
-        } else if (!completed
+        }
+        if (!completed
                 && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                 && context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
             recordDeparture(reservation);

@@ -176,8 +176,14 @@ public final class Drainer {
 
     /** Lists the tasks that the drain has stopped, or may be about to stop, and that do not work again yet. */
     private Set<Long> listDownHoldIds(List<Reservation> remaining) {
+        // One that has failed and has not left could otherwise hold the others back for as long as it keeps failing.
+        Set<Long> failedHoldIds = remaining.stream()
+                .filter(reservation -> reservation.getFailures().getFailureCount() > 0)
+                .map(Reservation::getHoldId)
+                .collect(Collectors.toSet());
         return Stream.concat(
                         context.getLedger().listDepartures().stream()
+                                .filter(departure -> !failedHoldIds.contains(departure.getHoldId()))
                                 .filter(departure -> departures.findRefusalReason(departure) == null)
                                 .map(Departure::getHoldId),
                         remaining.stream()

@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlockedTaskView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -71,6 +72,24 @@ class DrainReadinessTest extends AbstractProtocolTest {
             int movedCount = Math.min(2 * wave + 2, TASK_COUNT);
             assertTaskCounts(TASK_COUNT - movedCount, movedCount, 2 * wave);
         }
+    }
+
+    @Test
+    void drainWaitsForTasksThatLeaveAfterAFailure() {
+        startCity(Fault.NONE);
+        DrainRequest.Builder request = DrainRequest.newBuilder().setMachine(3);
+        city.getNode(ORIGIN, 4).getProcessModel().setPreparationStalls(() -> Timing.fromMillis(3000));
+        city.getNode(ORIGIN, 4).getProcessModel().setFaults((assignment, _) -> new Fault(0, Fault.NEVER));
+        city.sendDrainRequest(ORIGIN, request.clone().setDraining(true));
+        city.advanceMillis(200);
+
+        city.getNode(ORIGIN, 3).getProcessModel().setSourceOutage(_ -> true);
+        city.runUntil(
+                () -> TASK_IDS.stream().allMatch(id -> city.getTask(ORIGIN, id).getMachine() == 4), 20_000);
+        city.advanceMillis(5000);
+
+        assertThat(countReadyTasks()).isZero();
+        assertThat(city.sendDrainRequest(ORIGIN, request).getLoadingTaskCount()).isEqualTo(TASK_COUNT);
     }
 
     @Test

@@ -1,11 +1,18 @@
 package io.edgebid.node.executor;
 
 import java.util.BitSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a ready task has closed the port on which it listened. A task need not listen at all. */
 final class PortHealth {
-    private final int port;
+    private static final Pattern ENDPOINT_PORT_PATTERN = Pattern.compile(":(\\d{1,5})(?=[/?#]|$)");
+
+    /** The assigned port, until the task listens at that of an endpoint which it has reported. */
+    private volatile int port;
+
+    private volatile int endpointPort;
     private volatile @Nullable ProcessHandle init;
     private volatile boolean hasListened;
     private volatile String notReadyReason = "";
@@ -13,6 +20,14 @@ final class PortHealth {
 
     PortHealth(int port) {
         this.port = port;
+        this.endpointPort = port;
+    }
+
+    void recordEndpoint(String endpoint) {
+        Matcher matcher = ENDPOINT_PORT_PATTERN.matcher(endpoint);
+        if (matcher.find()) {
+            endpointPort = Integer.parseInt(matcher.group(1));
+        }
     }
 
     /** Called once the task is ready. {@code newInit} is the first process of the PID namespace in which it runs. */
@@ -31,6 +46,14 @@ final class PortHealth {
 
     /** A server for one stream may stop listening once it has its connection. */
     void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
+        int reportedPort = endpointPort;
+        // The endpoint may be that of a proxy.
+        if (reportedPort != port
+                && listeningPorts.get(reportedPort)
+                && init != null
+                && TcpPorts.isListening(init, reportedPort)) {
+            port = reportedPort;
+        }
         if (listeningPorts.get(port)) {
             detectListener();
         }

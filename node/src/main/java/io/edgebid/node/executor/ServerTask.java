@@ -337,6 +337,11 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     }
 
     @Override
+    public void onEndpoint(String endpoint) {
+        port.recordEndpoint(endpoint);
+    }
+
+    @Override
     public synchronized void logLine(String line) {
         requireNonNull(server).getOutput().logLine(launch.formatName() + ": " + line);
     }

@@ -141,6 +141,11 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
     }
 
     @Override
+    public void onEndpoint(String endpoint) {
+        process.getHealth().getPortHealth().recordEndpoint(endpoint);
+    }
+
+    @Override
     public void logLine(String line) {
         output.logLine(line);
     }

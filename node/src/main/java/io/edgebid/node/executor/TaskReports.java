@@ -26,6 +26,8 @@ final class TaskReports {
             return endpoint;
         }
 
+        default void onEndpoint(String endpoint) {}
+
         default void onReady() {}
 
         default void onCompleted() {}
@@ -95,6 +97,7 @@ final class TaskReports {
         }
         if (!reportedEndpoint.isEmpty()) {
             endpoint = listener.toPublicEndpoint(reportedEndpoint);
+            listener.onEndpoint(reportedEndpoint);
         }
         // The worker's next step finds a later endpoint, which limits the statuses that a task can cause.
         if (!hasReportedReady) {

@@ -141,6 +141,40 @@ class ProcessHealthTest {
     }
 
     @Test
+    void readinessFollowsThePortOfAReportedEndpoint() throws Exception {
+        Prerequisites.requireProgram("python3");
+        String script = """
+                import os, socket, sys, time
+                def wait_for_file(name):
+                    while not os.path.exists(name): time.sleep(0.05)
+                first = socket.create_server(('', int(sys.argv[1])))
+                print('edgebid:ready', flush=True)
+                wait_for_file('continue')
+                second = socket.create_server(('', 0))
+                print('edgebid:ready http://127.0.0.1:%d/second' % second.getsockname()[1], flush=True)
+                first.close()
+                wait_for_file('close')
+                second.close()
+                time.sleep(600)
+                """;
+        models.put("model", Map.of("command", List.of("python3", "-c", script, "{port}")));
+        startWorker();
+        Task task = worker.startTask("model");
+        task.waitUntilReady();
+        Thread.sleep(1200);
+
+        createContinueFile();
+        URI endpoint =
+                URI.create(task.waitForStatus(status -> status.getEndpoint().endsWith("/second"))
+                        .getEndpoint());
+        Thread.sleep(3200);
+        assertAlwaysHealthy(List.of(task));
+
+        Files.createFile(directory.resolve("close"));
+        assertThat(task.waitUntilNotReady().getNotReadyReason()).endsWith("closed port " + endpoint.getPort());
+    }
+
+    @Test
     void portThatClosesDuringASlowStopClearsReady() throws Exception {
         Prerequisites.requireProgram("python3");
         String script = "import signal, socket, sys, time; listener = socket.create_server(('', int(sys.argv[1])));"
