@@ -1,5 +1,6 @@
 package io.edgebid.lab.check;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,6 +142,16 @@ class HoldExpiryCheckTest extends CheckerFixture {
                 .addHold("b", HOST, 9400, 9500);
         assertBrokenRules(Rule.ADMISSION_BEFORE_EXPIRY);
         record.addRequest(new Shed(4490.0, ORIGIN, 1), Answer.NONE);
+        assertNoViolation();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A record does not show when a restarted node is up", withExceptions = AssertionError.class)
+    void acceptsExpiryAsSoonAsSlowlyStartedNodesHaveAQuorum() {
+        record.addHold("a", HOST, 1000, 14_600);
+        for (int machine = 0; machine < 3; machine++) {
+            record.addCrash(HOST, machine, 1500, 5500);
+        }
         assertNoViolation();
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.lab.protocol;
 
+import java.util.function.Consumer;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -166,6 +167,16 @@ class ReconfigurationTest extends AbstractProtocolTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void rollingRestartKeepsQuorumAndRestartsTasksBeforeTheirLeaseEnds(int seed) {
+        assertRollingRestart(seed, node -> node.shutDown(/* evacuationNanos= */ 0), 500);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void rollingRestartThatEvacuatesKeepsQuorumAndTasks(int seed) {
+        assertRollingRestart(seed, SimulatedNode::shutDown, 4000);
+    }
+
+    private void assertRollingRestart(int seed, Consumer<SimulatedNode> shutDown, double exitTimeoutMillis) {
         city = CityFixture.builder()
                 .setSeed(seed)
                 .addSite(ORIGIN, 3 + seed % 2, 4)
@@ -173,8 +184,8 @@ class ReconfigurationTest extends AbstractProtocolTest {
         placeTasks(ORIGIN, TASK, 8, ORIGIN);
 
         for (SimulatedNode node : city.listNodes(ORIGIN)) {
-            node.shutDown(/* evacuationNanos= */ 0);
-            city.runUntil(() -> !node.isAlive(), 500);
+            shutDown.accept(node);
+            city.runUntil(() -> !node.isAlive(), exitTimeoutMillis);
             city.advanceMillis(300);
             createIds(TASK, 8).forEach(id -> assertRunningAt(id, ORIGIN));
 
