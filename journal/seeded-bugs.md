@@ -125,9 +125,9 @@ commits, so the test allows it 0.6. A bound of 8% was tried and failed on the se
 
 ## Release 0.5.0
 
-The fixes made most recorded seeds stale: 45 of the 68 that random seeds now detect needed a search. Two mutations needed a change:
+The fixes made most recorded seeds stale: 45 of the 68 that random seeds now detect needed a search. Two mutations seemed to need a change:
 
 | Mutation | Problem | Change |
 |---|---|---|
-| `forwarding-ignores-uplink` | Seeds 1..300 missed it, now that a move tests its forwarding in a second place | It disables the test that all of those places share |
-| `recovery-ignores-missing-voters` | A search of some minutes on eight cores found no failing seed; we did not trace why | Left to `DeadVoterTest`, in which two cases fail with it applied |
+| `forwarding-ignores-uplink` | Seeds 1..300 missed it | We first replaced it with an easier mutation, which stays as `forwarding-never-tests-uplink`. The search had been too short: the original fails 4 of seeds 1..2000, and is back |
+| `recovery-ignores-missing-voters` | A search of some minutes on eight cores found no failing seed | We first left it to `DeadVoterTest`. It is only rare, failing 1 of seeds 1..2000, and is back |
