@@ -31,4 +31,6 @@
 | A shed may wait for its model if a machine is missing | Only at the move's source, and if the other machines are over the low watermark |
 | A return that lowers the uplink passes the high watermark | In uplink only. That is needed: shedding can fill the uplink to the watermark, and a return needs both amounts until its cutover |
 | No move is due if its forwarding passes the high watermark, or its target's lowered total | Unchanged, since making either move would break another promise. `DueMovesTest` tests both sides of each limit |
+| The second checker excused any missing `started` event before a cancel | Only at the move's winner, and if the cancel came within 1 s of the start. A new damage shows it |
+| The second checker saw no model weights | `P1.ledger` counts them, and `P1.weights` compares them with the session's `--weights-mib`. Two new damages show it |
 | A lowered resource excused a task that uses none of it | Removed |

@@ -262,7 +262,7 @@ without batches, so other changes may share the gain. The hosts used 141 MiB per
 
 The 17 are `execution_without_commitment`, 113 to 114 s after the run's end. Each host copied its live record and then stopped its nodes, without waiting for the other hosts.
 SIGTERM moves tasks, so a late copy can have a start whose commitment an early copy lacks. That fits the record, in which those sites' ledgers have no line from the shutdown,
-but the rest of the ledgers was not kept. Stop every host before copying any record.
+but the rest of the ledgers was not kept. `CityShutdownTest` reproduces it in the simulator: ledgers from before the shutdown give this violation, and whole ones none. Stop every host before copying any record.
 
 The runs of `sustained` failed on a wrong path in our script and were not repeated, so the rate on separate hosts is still unknown.
 

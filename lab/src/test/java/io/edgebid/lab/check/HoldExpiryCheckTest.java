@@ -1,6 +1,5 @@
 package io.edgebid.lab.check;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HoldExpiryCheckTest extends CheckerFixture {
     @Test

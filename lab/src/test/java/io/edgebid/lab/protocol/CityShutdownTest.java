@@ -20,10 +20,15 @@ class CityShutdownTest extends AbstractProtocolTest {
     @ValueSource(ints = {5, 50, 500, 5000})
     void onlyALedgerThatWasCopiedBeforeTheShutdownLacksACommitment(int hostIntervalMillis) {
         List<String> sites = List.of(ORIGIN, HOST, SPARE);
-        city = CityFixture.builder().addSite(ORIGIN, 6, 4).addSite(HOST, 6, 4).addSite(SPARE, 6, 4).startCity();
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 6, 4)
+                .addSite(HOST, 6, 4)
+                .addSite(SPARE, 6, 4)
+                .startCity();
         sites.forEach(site -> placeTasks(site, site, 10, site));
         city.advanceMillis(5000);
-        Map<String, List<LedgerLine>> earlyLedgers = city.getSimulation().createRecord(List.of()).ledgers();
+        Map<String, List<LedgerLine>> earlyLedgers =
+                city.getSimulation().createRecord(List.of()).ledgers();
 
         for (int host = 0; host < 6; host++) {
             for (String site : sites) {
@@ -36,7 +41,12 @@ class CityShutdownTest extends AbstractProtocolTest {
         city.assertSafety();
         RunRecord record = city.getSimulation().createRecord(List.of());
         assertThat(Checker.findViolations(new RunRecord(
-                        record.city(), record.metadata(), record.history(), record.executionLogs(), earlyLedgers, Map.of())))
+                        record.city(),
+                        record.metadata(),
+                        record.history(),
+                        record.executionLogs(),
+                        earlyLedgers,
+                        Map.of())))
                 .extracting(Violation::rule)
                 .filteredOn(Rule::isSafety)
                 .containsOnly(Rule.EXECUTION_WITHOUT_COMMITMENT);

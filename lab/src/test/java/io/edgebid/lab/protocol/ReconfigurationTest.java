@@ -1,6 +1,5 @@
 package io.edgebid.lab.protocol;
 
-import java.util.function.Consumer;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
