@@ -138,8 +138,10 @@ final class ExecutionRunner {
 
     void forgetExecution(long executionId, long nowNanos) {
         RunningExecution execution = running.get(executionId);
-        if (execution != null && execution.stopReason == null) {
-            stopExecution(executionId, StopReason.STOP_REASON_CANCELLED, nowNanos);
+        if (execution != null && !execution.isKilled() && execution.stopReason != StopReason.STOP_REASON_COMPLETED) {
+            // Its task may already run elsewhere, as after a pause that this machine's clock did not count.
+            execution.cancelled = true;
+            killExecution(execution, nowNanos);
         }
         stopped.remove(executionId);
         saved.forgetExecution(executionId);
@@ -356,14 +358,18 @@ final class ExecutionRunner {
             if (!leases.isKillDue(leases.getRunningExpiryNanos(execution.siteLease), nowNanos)) {
                 trackExpiry(execution);
             } else if (!execution.isKilled()) {
-                execution.kill();
-                recordCompletion(execution, nowNanos);
                 leaseExpiryCount++;
-                remainingKillStepCount = KILL_TIMEOUT_STEP_COUNT;
-                listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
-                removeIfEnded(execution, nowNanos);
+                killExecution(execution, nowNanos);
             }
         }
+    }
+
+    private void killExecution(RunningExecution execution, long nowNanos) {
+        execution.kill();
+        recordCompletion(execution, nowNanos);
+        remainingKillStepCount = KILL_TIMEOUT_STEP_COUNT;
+        listener.onExecutionStopped(execution.assignment, StopReason.STOP_REASON_LEASE_EXPIRED, nowNanos);
+        removeIfEnded(execution, nowNanos);
     }
 
     private void trackExpiry(RunningExecution execution) {
