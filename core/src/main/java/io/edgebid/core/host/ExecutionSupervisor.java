@@ -392,7 +392,7 @@ public final class ExecutionSupervisor {
             commands.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
         } else if (executions.findProgress(reservation) != null) {
             return;
-        } else if (restarts.hasObsoleteEpoch(reservation)) {
+        } else if (RestartPlanner.hasObsoleteEpoch(context, reservation)) {
             // Lost entries may have ended this execution, so it must not start again. A live worker reports it in time.
             if (workers.isAvailable(reservation.getMachine())
                     && context.getObservedAge(Timing.NEVER) > Timing.WORKER_LEASE) {

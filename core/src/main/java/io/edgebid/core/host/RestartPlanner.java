@@ -56,7 +56,7 @@ final class RestartPlanner {
 
     /** Gives the task an execution, on another machine if need be, or returns it if it cannot run here. It may also have to wait. */
     void assignExecution(Reservation.Builder reservation) {
-        if (hasObsoleteEpoch(reservation)) {
+        if (hasObsoleteEpoch(context, reservation)) {
             // A new epoch under which nothing starts would invalidate the state that the dead machine has saved.
             boolean resumable = !workers.isDead(reservation.getMachine())
                     || changeMachine(reservation, admitElsewhere(reservation, _ -> true));
@@ -91,7 +91,7 @@ final class RestartPlanner {
      * Returns whether lost entries may have used the reservation's next tokens, or released a guest. Its execution may run on, but another needs
      * a new epoch, under which the origin resumes a suspended task.
      */
-    boolean hasObsoleteEpoch(ReservationOrBuilder reservation) {
+    static boolean hasObsoleteEpoch(LeaderContext context, ReservationOrBuilder reservation) {
         return context.isLocal(reservation.getOrigin())
                 ? reservation.getEpoch() <= context.getLedger().getTasks().getMinimumEpoch()
                 : reservation.getGroupNonce() != context.getLedger().getGroupNonce();

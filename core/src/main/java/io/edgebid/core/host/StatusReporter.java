@@ -174,6 +174,9 @@ final class StatusReporter {
         if (obstacle.isEmpty() && executions.isUnobserved(reservation.getExecutionId())) {
             status.setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED).setProgressUnknown(true);
         }
+        if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
+            status.setEpochObsolete(RestartPlanner.hasObsoleteEpoch(context, reservation));
+        }
         if (isPrepared(reservation)) {
             // The origin's own checkpoint is at least as new.
             status.clearCheckpoint();

@@ -138,12 +138,18 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                             .setCheckpoint(Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint()));
                     if (!cutOver(suspended)) {
                         // No move is waiting for this suspension any more.
-                        resume(suspended, task.getPlacement());
+                        resume(status.getEpochObsolete() ? suspended : countFailedMove(suspended), task.getPlacement());
                     }
                 } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner)
                         && !winner.getCommitted()) {
                     writer.saveTask(
                             task.toBuilder().setPlacement(winner.toBuilder().setCommitted(true)));
+                } else if (status.getEpochObsolete()
+                        && !stale
+                        && task.getPlacement().getConfirmed()) {
+                    // The host was rolled back to an earlier epoch. It takes the current one as suspended, and reports
+                    // that.
+                    context.send(site, Placements.createSuspend(status.getAttempt(), task.getEpoch()));
                 }
             }
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY -> {
@@ -364,9 +370,12 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         return winner != null;
     }
 
+    private static TaskRecord.Builder countFailedMove(TaskRecord.Builder task) {
+        return task.setFailedMoveCount(task.getFailedMoveCount() + 1);
+    }
+
     private void resume(TaskRecord.Builder task, Placement suspended) {
         events.recordResumption(task.build(), suspended);
-        task.setFailedMoveCount(task.getFailedMoveCount() + 1);
         place(
                 task.clearPlacement(),
                 suspended.toBuilder()
@@ -518,7 +527,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 && !fetching
                 && !leases.isRevoked(source.getSite())
                 && hosts.acceptsCheckpoint(source.getSite(), task.getCheckpoint())) {
-            resume(task.clearSource(), source);
+            resume(countFailedMove(task.clearSource()), source);
             return;
         }
         if (task.getState() == TaskState.TASK_STATE_RUNNING) {

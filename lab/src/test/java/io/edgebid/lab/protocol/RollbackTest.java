@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -114,7 +115,7 @@ class RollbackTest extends AbstractRepairTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true})
+    @ValueSource(booleans = {true, false})
     void guestTokensRiseThroughARollbackOfTheirHost(boolean peersRemember) {
         startCity(WITNESS);
         submitToHost();
@@ -170,6 +171,28 @@ class RollbackTest extends AbstractRepairTest {
         assertThat(notices.listFrames()).isEmpty();
         assertThat(city.listRunningSites(TASK)).hasSize(1);
         city.assertSafety();
+    }
+
+    /** A task waits ever longer after each failed move. */
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void restartsOfAWholeSiteDelayNoDrain(String site) {
+        startCity(WITNESS);
+        if (site.equals(HOST)) {
+            submitToHost();
+        } else {
+            city.submitTask(ORIGIN, createTask(TASK));
+        }
+        for (int restartCount = 0; restartCount < 5; restartCount++) {
+            restartSite(site);
+            city.advanceMillis(8000);
+        }
+        assertThat(city.listRunningSites(TASK)).containsExactly(site);
+
+        city.sendDrainRequest(site, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(8000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(site.equals(HOST) ? ORIGIN : HOST);
     }
 
     @Test
