@@ -8,4 +8,4 @@ it dropped the guests, restarted the site's tasks at other sites, and answered 5
 The end is now stored as the revocation of a lease of the site to itself, with the history id as its generation. Every format has that table, and an older leader never reads that row.
 A minimum epoch above the history id would have served too, but a wall clock that went back would then have skipped the reconciliation.
 
-`ReconciliationTest.siteWithAnOlderLedgerFormatKeepsItsGuestsAtFailoversAfterAForcedRecovery` shows it. It costs nothing.
+`ReconciliationTest.siteWithAnOlderLedgerFormatKeepsItsGuestsAtFailoversAfterARestore` shows it. It costs nothing.

@@ -14,7 +14,6 @@ import io.edgebid.core.proto.CommitteeState;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
-import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -32,6 +31,7 @@ import java.util.List;
 final class Reconciler {
     private final LeaderContext context;
     private final Ledger ledger;
+    private final RetainedLeases retainedLeases;
     private final ForgottenLeases leases;
     private long unknownExecutionNanos = Timing.NEVER;
 
@@ -43,11 +43,7 @@ final class Reconciler {
         // A voter of release 0.4.0 does not derive the term from the history id.
         context.write(LedgerRecord.newBuilder().setPutMinimumTerm(ledger.getTerm()));
         context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(ledger.getHistoryId()));
-        for (Generation generation : ledger.listGrantedGenerations()) {
-            context.write(LedgerRecord.newBuilder()
-                    .setPutGrantedGeneration(generation.toBuilder().setRevoked(true)));
-            context.endTransaction();
-        }
+        this.retainedLeases = new RetainedLeases(context);
         removeGuests();
         CommitteeState committees = ledger.getCommitteeState();
         if (GroupEpochs.isRestored(ledger.getGroupEpoch())
@@ -56,7 +52,7 @@ final class Reconciler {
             // It has ended with the processes that were stopped for the restore.
             context.write(LedgerRecord.newBuilder().setPutCommitteeState(CommitteeState.getDefaultInstance()));
         }
-        this.leases = new ForgottenLeases(context);
+        this.leases = new ForgottenLeases(context, retainedLeases::isVerified);
     }
 
     /** Another origin's task may have moved or restarted since. That origin places it again, under a new epoch. */
@@ -90,7 +86,10 @@ final class Reconciler {
     }
 
     /** Takes a message of another site, and returns whether the controller may handle it too. */
-    boolean filterMessage(String site, SiteMessage message) {
+    boolean filterMessage(String site, SiteMessage message, boolean stale) {
+        if (message.hasLeaseRequest() && !stale) {
+            retainedLeases.handleLeaseRequest(site, message.getLeaseRequest());
+        }
         if (message.hasWitnessReply()) {
             leases.handleReply(site, message.getWitnessReply());
         }
@@ -104,9 +103,10 @@ final class Reconciler {
                 };
     }
 
-    void tick(SiteLeaseGrantor grantor) {
+    void tick(SiteLeaseGrantor grantor, SiteLeaseGrantor.Listener listener) {
         if (context.isReconciling()) {
-            leases.tick(grantor);
+            retainedLeases.tick(grantor, listener);
+            leases.tick(grantor, host -> grantor.isHandingOver(host) || retainedLeases.isUndecided(host));
             context.setReconciling(!areWorkersKnown() || !leases.areOver());
         }
         if (!context.isReconciling() && ledger.mayLackEntries()) {

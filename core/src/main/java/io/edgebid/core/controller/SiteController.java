@@ -263,7 +263,7 @@ public final class SiteController {
         rollbackDetector.drawGroupNonce();
         rollbackDetector.tick();
         if (reconciler != null) {
-            reconciler.tick(components.grantor);
+            reconciler.tick(components.grantor, components.origin);
         }
         components.supervisor.tick();
         endTransaction();
@@ -308,7 +308,7 @@ public final class SiteController {
         }
         boolean stale = !components.router.isCurrent(components.peers.getPeer(site), envelope);
         for (SiteMessage message : envelope.getMessagesList()) {
-            if (reconciler == null || reconciler.filterMessage(site, message)) {
+            if (reconciler == null || reconciler.filterMessage(site, message, stale)) {
                 dispatch(site, message, stale);
             }
             endTransaction();

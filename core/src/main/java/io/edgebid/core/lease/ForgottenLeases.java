@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Ends every site lease that an origin may have granted in entries that it has lost. Any other site may be a host, with any
@@ -28,6 +29,7 @@ public final class ForgottenLeases {
 
     private final LeaderContext context;
     private final List<String> sites;
+    private final Predicate<String> isVerified;
     private final long generationId;
     private final Set<String> removedSites = new HashSet<>();
 
@@ -37,8 +39,10 @@ public final class ForgottenLeases {
     private Set<String> stoppingHosts = Set.of();
     private long requestNanos = Timing.NEVER;
 
-    public ForgottenLeases(LeaderContext context) {
+    /** {@code isVerified} is true for a host that has shown that it has no forgotten lease or task. */
+    public ForgottenLeases(LeaderContext context, Predicate<String> isVerified) {
         this.context = context;
+        this.isVerified = isVerified;
         this.sites = context.getDirectory().getSites().stream()
                 .map(Site::id)
                 .filter(site -> !context.isLocal(site))
@@ -46,22 +50,23 @@ public final class ForgottenLeases {
         this.generationId = context.generateId();
     }
 
-    /** Repeats the requests that have had no reply, except for hosts that are still handing over their tasks. */
-    public void tick(SiteLeaseGrantor grantor) {
+    /** Repeats the requests that have had no reply, except for the hosts that must still run their tasks. */
+    public void tick(SiteLeaseGrantor grantor, Predicate<String> isLeaseNeeded) {
         if (!Timing.isDueAtTick(context.getAge(requestNanos), Timing.REPLY_TIMEOUT)) {
             return;
         }
         requestNanos = context.getNowNanos();
         sites.stream().filter(grantor::isRemoved).forEach(removedSites::add);
-        stoppingHosts = sites.stream().filter(grantor::isHandingOver).collect(toSet());
+        stoppingHosts =
+                sites.stream().filter(isLeaseNeeded.and(isVerified.negate())).collect(toSet());
         List<String> silentHosts = sites.stream()
-                .filter(host -> !hasRevoked(host, host) && !stoppingHosts.contains(host))
+                .filter(host -> !hasReplied(host) && !stoppingHosts.contains(host))
                 .toList();
         silentHosts.forEach(this::replaceGeneration);
         if (silentHosts.stream().filter(host -> !removedSites.contains(host)).count() <= 1) {
             for (String host : silentHosts) {
                 sites.stream()
-                        .filter(witness -> hasRevoked(witness, witness) && !hasRevoked(witness, host))
+                        .filter(witness -> hasReplied(witness) && !hasRevoked(witness, host))
                         .forEach(witness -> requestRevocation(witness, host));
             }
         }
@@ -86,8 +91,7 @@ public final class ForgottenLeases {
     /** Lists the sites that have neither replied nor been removed. */
     public List<String> listAwaitedSites() {
         List<String> awaited = sites.stream()
-                .filter(site ->
-                        !hasRevoked(site, site) && !removedSites.contains(site) && !stoppingHosts.contains(site))
+                .filter(site -> !hasReplied(site) && !removedSites.contains(site) && !stoppingHosts.contains(site))
                 .toList();
         if (awaited.size() != 1) {
             return awaited;
@@ -100,8 +104,13 @@ public final class ForgottenLeases {
     }
 
     private boolean isOverAt(String host) {
-        return hasExpired(host, host)
+        return isVerified.test(host)
+                || hasExpired(host, host)
                 || sites.stream().allMatch(witness -> witness.equals(host) || hasExpired(witness, host));
+    }
+
+    private boolean hasReplied(String site) {
+        return hasRevoked(site, site) || isVerified.test(site);
     }
 
     private boolean hasRevoked(String site, String host) {

@@ -112,7 +112,8 @@ public final class SiteLeaseGrantor {
     /** Returns a grant to send with the current output, or null if the host has no generation in force. */
     public @Nullable LeaseGrant createGrant(String host) {
         Generation generation = context.getLedger().findGrantedGeneration(host);
-        if (generation == null || generation.getRevoked()) {
+        // Entries that this site has lost may have ended it.
+        if (generation == null || generation.getRevoked() || context.isReconciling()) {
             return null;
         }
         context.requireLeadership();

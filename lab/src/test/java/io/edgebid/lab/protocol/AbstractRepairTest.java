@@ -32,8 +32,12 @@ abstract class AbstractRepairTest {
     }
 
     void submitToHost() {
+        submitToHost(TASK);
+    }
+
+    void submitToHost(String taskId) {
         SubmitTask.Builder submit =
-                SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(HOST);
+                SubmitTask.newBuilder().setSpec(createTask(taskId)).setHost(HOST);
         assertThat(city.awaitAnswer(city.startRequest(
                                 ORIGIN, ClientRequest.newBuilder().setSubmit(submit)))
                         .getStarted())

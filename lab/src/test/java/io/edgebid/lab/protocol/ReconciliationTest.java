@@ -4,12 +4,14 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.NodeHealth;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.StateRecorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -274,15 +276,75 @@ class ReconciliationTest extends AbstractRepairTest {
         assertExecutionsInTurn(HOST, ORIGIN);
     }
 
+    @Test
+    void forcedRecoveryLetsATaskWithAnOversizedStateRunOn() {
+        startTaskWithOversizedState();
+
+        recoverFromLastVoter(ORIGIN);
+
+        assertExecutionsInTurn(HOST);
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(20_000);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    /** The longer stop outlasts the wait for the host's list. */
+    @ParameterizedTest
+    @ValueSource(ints = {6000, 45_000})
+    void restoredOriginWaitsForAForgottenTaskBesideOneWithAnOversizedState(int stopMillis) throws IOException {
+        startCity(WITNESS);
+        city.listNodes(HOST).forEach(node -> node.getProcessModel().setStopNanos(Timing.fromMillis(stopMillis)));
+        var _ = new StateRecorder(
+                city.getSimulation(), (spec, _) -> spec.getId().equals(TASK) ? 100 : Checkpoints.MAX_STATE_BYTES + 1);
+        submitToHost("oversized");
+        city.advanceMillis(15_000);
+        moveTaskAfterBackup();
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(stopMillis + 25_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+        assertThat(city.listExecutions("oversized")).hasSize(stopMillis == 6000 ? 1 : 2);
+        assertThat(city.listRunningSites("oversized")).hasSize(1);
+    }
+
+    /** The host still has the reservation, and its task would restart with a grant. */
+    @Test
+    void restoredOriginGrantsNoLeaseThatItHadRevokedToATaskWithAnOversizedState() throws IOException {
+        startTaskWithOversizedState();
+        backUpSite(ORIGIN);
+        city.cutLink(ORIGIN, HOST);
+        city.runUntil(() -> city.listExecutions(TASK).size() == 2, 20_000);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.healCuts();
+
+        restoreSite(ORIGIN);
+        city.advanceMillis(20_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        assertExecutionsInTurn(HOST, ORIGIN, city.listRunningSites(TASK).getFirst());
+    }
+
+    private void startTaskWithOversizedState() {
+        startCity(WITNESS);
+        var _ = new StateRecorder(city.getSimulation(), (_, _) -> Checkpoints.MAX_STATE_BYTES + 1);
+        submitToHost();
+        city.advanceMillis(15_000);
+    }
+
     /** A site with a voter of release 0.4.0 keeps that release's ledger format. */
     @Test
-    void siteWithAnOlderLedgerFormatKeepsItsGuestsAtFailoversAfterAForcedRecovery() {
+    void siteWithAnOlderLedgerFormatKeepsItsGuestsAtFailoversAfterARestore() throws IOException {
         city = CityFixture.builder()
                 .addSites(ORIGIN, HOST, WITNESS)
                 .limitLedgerFormat(HOST, Formats.RELEASE_0_4)
                 .startCity();
-        recoverFromLastVoter(HOST);
-        List.of(0, 1).forEach(index -> city.getNode(HOST, index).restart(DiskState.INTACT));
+        backUpSite(HOST);
+        stopSite(HOST);
+        restoreSite(HOST);
         city.advanceMillis(15_000);
         submitToHost();
 
