@@ -65,6 +65,9 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Null between requests, and while the body of a rejected request is discarded. */
     private @Nullable PartialRequest partialRequest;
 
+    /** A complete request of a stall's backlog, until it is known whether more input follows it. */
+    private @Nullable PartialRequest undatedRequest;
+
     private @Nullable Future<?> requestTimer;
     private int headerCount;
     private boolean receivingRequest;
@@ -97,6 +100,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        releaseUndatedRequest(/* followed= */ true);
         if (closing) {
             return;
         }
@@ -116,6 +120,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Starts the timer only when a read ends inside a request, so that the usual request needs none. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        releaseUndatedRequest(/* followed= */ receivingRequest);
         if (receivingRequest && requestTimer == null) {
             server.limitBuffering(channel);
             requestTimer = context.executor()
@@ -155,6 +160,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void endInput() {
+        releaseUndatedRequest(/* followed= */ receivingRequest);
         if (partialRequest != null && !closing) {
             sendLastResponse(ProblemType.INVALID_REQUEST.createProblem("the connection ended inside the request body"));
         }
@@ -212,8 +218,21 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         partialRequest = null;
         receivingRequest = false;
         cancelRequestTimer();
+        undatedRequest = received;
+        if (!server.isReadingBacklog()) {
+            releaseUndatedRequest(/* followed= */ false);
+        }
+    }
+
+    private void releaseUndatedRequest(boolean followed) {
+        PartialRequest received = undatedRequest;
+        undatedRequest = null;
         if (received != null) {
-            addExchange(received.head(), received.request().createHandler(ApiRequest.readArrivalNanos(channel)));
+            long latestNanos = ApiRequest.readArrivalNanos(channel);
+            addExchange(
+                    received.head(),
+                    received.request()
+                            .createHandler(followed ? server.findEarliestArrivalNanos(latestNanos) : latestNanos));
         }
     }
 

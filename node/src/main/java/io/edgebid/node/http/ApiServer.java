@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     private final NodeService service;
     private final Limits limits;
     private final Router router;
+    private final StallDetector stalls = new StallDetector();
     private final HandshakePacer handshakePacer = new HandshakePacer();
     private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
     /** Those of them that occupy memory with TLS state, a request or a response. */
@@ -145,6 +147,9 @@ public final class ApiServer extends ChannelInitializer<Channel> {
                     "a node accepts at most " + limits.maxConnectionCount() + " connections"));
             return;
         }
+        if (channel instanceof SocketChannel) {
+            stalls.start(channel.eventLoop());
+        }
         connectionCount++;
         unauthenticatedChannels.add(channel);
         channel.closeFuture().addListener(_ -> {
@@ -187,6 +192,15 @@ public final class ApiServer extends ChannelInitializer<Channel> {
                     .add(digest);
         }
         return role;
+    }
+
+    /** Returns the earliest time at which a request that is followed by more input may have arrived. */
+    long findEarliestArrivalNanos(long latestArrivalNanos) {
+        return Math.min(latestArrivalNanos, stalls.findStallStart().orElse(latestArrivalNanos));
+    }
+
+    boolean isReadingBacklog() {
+        return stalls.findStallStart().isPresent();
     }
 
     NodeStatus getStatus() {

@@ -41,6 +41,10 @@ final class ArrivalEstimator {
         hasSample = true;
     }
 
+    boolean isMonotonic() {
+        return monotonic;
+    }
+
     /** Every request of the same read must have been recorded first. */
     long estimateArrivalNanos(long sentMs) {
         return monotonic ? TimeUnit.MILLISECONDS.toNanos(sentMs) + offsetNanos : sampleNanos;

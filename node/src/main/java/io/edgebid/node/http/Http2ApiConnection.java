@@ -73,6 +73,8 @@ final class Http2ApiConnection extends Http2EventAdapter {
     private long bufferedBytes;
     private boolean authenticated;
     private boolean timerScheduled;
+    /** The kernel's time of the latest data is then not that of the last received request. */
+    private boolean hasLaterFrame;
 
     private static final class StreamRequest {
         final IncomingRequest request;
@@ -129,9 +131,10 @@ final class Http2ApiConnection extends Http2EventAdapter {
             current = createRequest(context, streamId, headers);
             stream.setProperty(requestKey, current);
             if (endOfStream || current.request.isRejected()) {
-                receivedRequests.add(current);
+                addReceivedRequest(current);
                 return;
             }
+            hasLaterFrame = true;
             incompleteRequests.add(current);
             if (headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, /* caseInsensitive= */ true)) {
                 Http2Headers interim = new DefaultHttp2Headers().status(HttpResponseStatus.CONTINUE.codeAsText());
@@ -157,7 +160,18 @@ final class Http2ApiConnection extends Http2EventAdapter {
     }
 
     @Override
+    public void onPingRead(ChannelHandlerContext context, long data) {
+        hasLaterFrame = true;
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+        hasLaterFrame = true;
+    }
+
+    @Override
     public void onGoAwayRead(ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
+        hasLaterFrame = true;
         if (errorCode != Http2Error.NO_ERROR.code()) {
             var _ = channel.close();
         }
@@ -239,8 +253,13 @@ final class Http2ApiConnection extends Http2EventAdapter {
 
     private void finishRequest(StreamRequest current) {
         if (removeIncompleteRequest(current)) {
-            receivedRequests.add(current);
+            addReceivedRequest(current);
         }
+    }
+
+    private void addReceivedRequest(StreamRequest current) {
+        receivedRequests.add(current);
+        hasLaterFrame = false;
     }
 
     private boolean removeIncompleteRequest(StreamRequest current) {
@@ -272,12 +291,13 @@ final class Http2ApiConnection extends Http2EventAdapter {
                 arrivalEstimator.recordRequest(current.sentMs, latestArrivalNanos);
             }
         }
+        long earliestArrivalNanos = server.findEarliestArrivalNanos(latestArrivalNanos);
         for (StreamRequest current : batch) {
             // The client of a closed connection or stream has given up, perhaps during a pause of this node.
             if (!current.exchange.isClosed() && !connection.goAwaySent()) {
-                long arrivalNanos = current.sentMs == UNKNOWN_SEND_TIME
-                        ? latestArrivalNanos
-                        : arrivalEstimator.estimateArrivalNanos(current.sentMs);
+                long arrivalNanos = current.sentMs != UNKNOWN_SEND_TIME && arrivalEstimator.isMonotonic()
+                        ? arrivalEstimator.estimateArrivalNanos(current.sentMs)
+                        : current.equals(batch.getLast()) && !hasLaterFrame ? latestArrivalNanos : earliestArrivalNanos;
                 Responder.runHandler(current.request.createHandler(arrivalNanos), server, current.exchange);
             }
         }

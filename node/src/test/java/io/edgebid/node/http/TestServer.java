@@ -31,6 +31,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -86,6 +87,18 @@ final class TestServer implements NodeService, AutoCloseable {
 
     private static InputStream toStream(String text) {
         return new ByteArrayInputStream(text.getBytes(UTF_8));
+    }
+
+    /** Stalls the server until the returned future is completed. */
+    CompletableFuture<Boolean> blockLoop() {
+        CompletableFuture<Boolean> blocked = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        loop.execute(() -> {
+            blocked.complete(true);
+            released.join();
+        });
+        blocked.join();
+        return released;
     }
 
     /** The calling test needs a timeout. */
