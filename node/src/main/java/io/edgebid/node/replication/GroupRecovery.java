@@ -92,6 +92,11 @@ final class GroupRecovery {
             return;
         }
         long nowNanos = local.getLoop().nanoTime();
+        if (local.getStore().getWrites().isHoldingEffects()) {
+            // No other node can have answered this one's fence yet.
+            stallStartNanos = nowNanos;
+            return;
+        }
         SiteDisks disks = new SiteDisks(local, peers);
         SequencedSet<Integer> nodes = listRequiredNodes(disks);
         List<Integer> missingNodes =

@@ -100,16 +100,26 @@ final class LocalNode {
 
     /** Starts the group of the accepted fence from the stored log. */
     void foundGroup(List<Member> firstVoters) {
+        Endpoint founder = endpoint;
+        store.startLoading(log -> {
+            // Another fence starts a new incarnation.
+            if (endpoint.equals(founder) && member == null) {
+                startFounder(log.get(), firstVoters);
+            }
+        });
+    }
+
+    private void startFounder(LogStore.StoredLog log, List<Member> firstVoters) {
         boolean groupCommitted =
                 commitPoint.getPosition().getGroup().equals(store.getPosition().getGroup());
         runOrWithdraw(() -> {
-            SnapshotEntry snapshot = ReplicaStateMachine.createFirstSnapshot(
-                    replica, store.loadLog(), groupCommitted, firstVoters, loop.nanoTime());
+            SnapshotEntry snapshot =
+                    ReplicaStateMachine.createFirstSnapshot(replica, log, groupCommitted, firstVoters, loop.nanoTime());
             RaftMember founder = RaftMember.createFounder(this, fence.getGroup(), snapshot);
             member = founder;
             // In this order, a node that cannot install the snapshot does not make its log the newest.
             founder.start();
-            founder.saveLog();
+            founder.getWriter().submitAllEntries();
         });
     }
 
@@ -181,10 +191,7 @@ final class LocalNode {
     }
 
     void leaveGroupIfExcluded() {
-        // Leaving waits for the append in progress. A later tick tries again.
-        if (member != null
-                && !store.isDiskStalled()
-                && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
+        if (member != null && (member.isTerminated() || isSuperseded(member.getGroup()) || isRemoved(member))) {
             leaveGroup();
         }
     }
@@ -239,7 +246,8 @@ final class LocalNode {
     }
 
     private void saveGroupRecord() {
-        store.getGroupFile().saveRecord(createGroupRecord());
+        store.getGroupFile().startSaving(createGroupRecord());
+        store.getWrites().holdEffects();
     }
 
     private GroupFileRecord createGroupRecord() {
@@ -296,7 +304,9 @@ final class LocalNode {
         Frame frame = Frame.newBuilder()
                 .setReplication(message.build().toByteString())
                 .build();
-        loop.runGuarded(() -> platform.network().send(new NodeId(id.site(), recipient.node()), frame));
+        store.getWrites()
+                .runEffect(() ->
+                        loop.runGuarded(() -> platform.network().send(new NodeId(id.site(), recipient.node()), frame)));
     }
 
     boolean hasLeader() {

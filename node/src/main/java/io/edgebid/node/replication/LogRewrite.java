@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -21,16 +21,18 @@ import java.util.stream.Stream;
 final class LogRewrite {
     static final String FILE_NAME = "log.next.tmp";
 
-    /** The most that is written on the event loop. */
+    /** The most that the log's next append waits for. */
     private static final int MAX_FINAL_BYTES = 1 << 20;
 
     private final Disk disk;
     private final EventLoop loop;
     private final List<LogFileRecord> unwrittenRecords = new ArrayList<>();
-    private final ObjLongConsumer<WriteAheadLog> onWritten;
+    private final Consumer<Result> onWritten;
 
-    /** {@code onWritten} gets the file, complete and synced, and the size of its snapshot. */
-    LogRewrite(Disk disk, EventLoop loop, ObjLongConsumer<WriteAheadLog> onWritten) {
+    /** {@code file} is synced, and lacks only {@code remainingRecords}. */
+    record Result(WriteAheadLog file, long snapshotBytes, List<LogFileRecord> remainingRecords) {}
+
+    LogRewrite(Disk disk, EventLoop loop, Consumer<Result> onWritten) {
         this.disk = disk;
         this.loop = loop;
         this.onWritten = onWritten;
@@ -69,7 +71,7 @@ final class LogRewrite {
             loop.executeInBackground(
                     () -> writeRecords(file, records.iterator()), _ -> writeRemainingRecords(file, snapshotBytes));
         } else {
-            onWritten.accept(records.isEmpty() ? file : writeRecords(file, records.iterator()), snapshotBytes);
+            onWritten.accept(new Result(file, snapshotBytes, records));
         }
     }
 

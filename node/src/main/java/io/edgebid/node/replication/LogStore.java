@@ -1,5 +1,7 @@
 package io.edgebid.node.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
@@ -14,6 +16,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,25 +41,27 @@ final class LogStore {
 
     private final Disk disk;
     private final EventLoop loop;
+    private final WriteQueue writes;
     private final GroupFile groupFile;
     /** The stored snapshot's membership, then the result of each stored change. */
     private final List<Membership> memberships = new ArrayList<>();
 
     private LogPosition position = LogPosition.getDefaultInstance();
-    /** Null while the file holds the log of an earlier incarnation. */
-    private @Nullable WriteAheadLog file;
+    /** Null while the file holds the log of an earlier incarnation. Only writes access the reference. */
+    private @Nullable AtomicReference<WriteAheadLog> file;
 
     private @Nullable LogRewrite rewrite;
     private @Nullable SnapshotFile snapshotFile;
     /** The file has this snapshot, or an earlier one and the entries in between. */
     private long snapshotIndex;
 
-    /** The one in progress. The file's format allows no second one before its sync. */
-    private @Nullable LogAppend append;
-    /** The lowest index that has been truncated since {@link #append} started. */
-    private long truncationIndex;
+    /** Those that have been submitted and are not yet durable. */
+    private final List<Append> appends = new ArrayList<>();
 
+    /** The first that has not been submitted. */
     private long nextIndex;
+
+    private long savedIndex;
     private long snapshotBytes;
     private long entryBytes;
     private int slowSyncCount;
@@ -65,17 +72,47 @@ final class LogStore {
     /** A snapshot and the entries after it. */
     record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
 
+    private static final class Append {
+        final LogFileRecord record;
+        /** That of the last entry that has not been truncated since. */
+        long lastIndex;
+
+        Append(LogFileRecord record, long lastIndex) {
+            this.record = record;
+            this.lastIndex = lastIndex;
+        }
+    }
+
     LogStore(Disk disk, EventLoop loop) {
         this.disk = disk;
         this.loop = loop;
-        this.groupFile = new GroupFile(disk, loop);
+        this.writes = new WriteQueue(disk, loop);
+        this.groupFile = new GroupFile(disk, writes);
     }
 
+    /** Blocks. Called before any write. */
     StoredLog loadLog() {
+        try {
+            return parseLog(WriteAheadLog.readRecords(disk, LOG_FILE));
+        } catch (IOException e) {
+            throw describeFailure(disk, "read", e);
+        }
+    }
+
+    /** Reads the log once the writes so far are durable, and holds messages until then. {@code onRead} may parse it. */
+    void startLoading(Consumer<Supplier<StoredLog>> onRead) {
+        List<ByteString> records = new ArrayList<>();
+        writes.submitWrite(
+                () -> records.addAll(WriteAheadLog.readRecords(disk, LOG_FILE)),
+                () -> loop.execute(() -> onRead.accept(() -> parseLog(records))));
+        writes.holdEffects();
+    }
+
+    private StoredLog parseLog(List<ByteString> records) {
         List<ByteString> chunks = new ArrayList<>();
         List<RaftEntry> entries = new ArrayList<>();
         try {
-            for (ByteString bytes : WriteAheadLog.readRecords(disk, LOG_FILE)) {
+            for (ByteString bytes : records) {
                 LogFileRecord record = LogFileRecord.parseFrom(bytes);
                 trackRecord(record);
                 chunks.add(record.getSnapshotChunk());
@@ -92,72 +129,60 @@ final class LogStore {
         return new StoredLog(snapshotIndex, ByteString.copyFrom(chunks), entries);
     }
 
-    /** Blocks until {@code log} is durable, with the exception that {@link #prepareAppend} states. */
+    /** Blocks until {@code log} is durable, with the exception that {@link #submitLog} states. */
     void saveLog(GroupId group, RaftLog log) {
-        finishAppend();
-        prepareAppend(group, log);
-        finishAppend();
+        submitLog(group, log, () -> {});
+        writes.waitUntilDurable();
     }
 
-    /**
-     * Starts to append the unsaved entries of {@code log} beside the event loop, unless an append is in progress. {@code
-     * onSaved} runs after the append that this call has started, if any.
-     */
+    /** As {@link #submitLog}, but entries that arrive during one append share the next. */
     void startSaving(GroupId group, RaftLog log, Runnable onSaved) {
-        LogAppend started = prepareAppend(group, log);
-        if (started != null) {
-            loop.executeLogWrite(started::writeOnce, () -> {
-                if (started.equals(append)) {
-                    finishAppend();
-                }
-                onSaved.run();
-            });
+        if (appends.isEmpty() || log.snapshotIndex() != snapshotIndex) {
+            submitLog(group, log, onSaved);
         }
     }
 
     /**
-     * Stores a new snapshot at once, and otherwise returns the append that is due. Does nothing while the log of an earlier
+     * Submits a new snapshot, or else an append of the remaining entries, after which {@code onSaved} runs. Does nothing while the log of an earlier
      * incarnation is still newer. That can hold only for a learner that has not caught up, whose acknowledgements count
      * toward no quorum.
      */
-    private @Nullable LogAppend prepareAppend(GroupId group, RaftLog log) {
-        if (file == null) {
+    void submitLog(GroupId group, RaftLog log, Runnable onSaved) {
+        AtomicReference<WriteAheadLog> current = file;
+        if (current == null) {
             if (log.snapshotIndex() > 0
                     && !LogOrder.isNewer(position, LogOrder.createPosition(group, log.lastLogOrSnapshotEntry()))) {
                 replaceLog(group, log);
             }
         } else if (log.snapshotIndex() != snapshotIndex) {
             replaceLog(group, log);
-        } else if (append == null && nextIndex <= log.lastLogOrSnapshotIndex()) {
+        } else if (nextIndex <= log.lastLogOrSnapshotIndex()) {
             LogFileRecord record = encodeEntries(log, nextIndex);
             if (rewrite != null) {
                 rewrite.addRecord(record);
             }
-            truncationIndex = Long.MAX_VALUE;
-            append = new LogAppend(file, record, loop.nanoTime());
-            return append;
+            Append append = new Append(record, log.lastLogOrSnapshotIndex());
+            appends.add(append);
+            nextIndex = append.lastIndex + 1;
+            writes.submitWrite(() -> requireNonNull(current.get()).appendRecord(record), () -> {
+                finishAppend(append);
+                loop.execute(onSaved);
+            });
         }
-        return null;
     }
 
-    /** Blocks until the append in progress, if any, is durable. */
-    private void finishAppend() {
-        if (append == null) {
-            return;
+    private void finishAppend(Append append) {
+        // Otherwise the log has been closed meanwhile.
+        if (appends.remove(append)) {
+            trackRecord(append.record);
+            savedIndex = append.lastIndex;
         }
-        try {
-            trackRecord(append.waitUntilDurable());
-        } catch (IOException e) {
-            throw describeFailure(disk, "write", e);
-        }
-        nextIndex = Math.min(nextIndex, truncationIndex);
-        long syncNanos = loop.nanoTime() - append.getStartNanos();
+        long syncNanos = writes.getElapsedNanos();
         boolean failing = Math.min(lastSyncNanos, syncNanos) > FAILING_SYNC_NANOS;
         failingUntilNanos = failing ? loop.nanoTime() + FAILING_DURATION_NANOS : Long.MIN_VALUE;
         lastSyncNanos = syncNanos;
         totalSyncNanos += lastSyncNanos;
         slowSyncCount = lastSyncNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
-        append = null;
     }
 
     /** Returns whether the file holds the log of this incarnation. */
@@ -167,7 +192,7 @@ final class LogStore {
 
     /** Returns the index up to which this incarnation's log is durable. */
     long getSavedIndex() {
-        return file == null ? 0 : nextIndex - 1;
+        return file == null ? 0 : savedIndex;
     }
 
     long getLastSyncNanos() {
@@ -181,15 +206,16 @@ final class LogStore {
     /** Makes the next append overwrite the entries from {@code index} on. */
     void truncateEntries(long index) {
         nextIndex = Math.min(nextIndex, index);
-        truncationIndex = Math.min(truncationIndex, index);
+        savedIndex = Math.min(savedIndex, index - 1);
+        appends.forEach(append -> append.lastIndex = Math.min(append.lastIndex, index - 1));
     }
 
     /**
-     * Starts to replace the file, after this node has taken a snapshot of a saved {@code log}. If an earlier one is still
+     * Starts to replace the file, after this node has taken a snapshot of a {@code log} whose entries are all submitted. If an earlier one is still
      * being written, the file keeps its entries until the next.
      */
     void compactLog(GroupId group, RaftLog log) {
-        WriteAheadLog current = file;
+        AtomicReference<WriteAheadLog> current = file;
         if (current == null) {
             return;
         }
@@ -199,31 +225,38 @@ final class LogStore {
         }
         if (rewrite == null) {
             long compactedBytes = entryBytes;
-            rewrite = new LogRewrite(disk, loop, (next, size) -> finishCompaction(current, next, size, compactedBytes));
+            rewrite = new LogRewrite(disk, loop, written -> finishCompaction(current, written, compactedBytes));
             rewrite.start(group, log.snapshotEntry(), encodeEntries(log, snapshotIndex + 1));
         }
     }
 
     private void finishCompaction(
-            WriteAheadLog previous, WriteAheadLog next, long newSnapshotBytes, long compactedBytes) {
-        rewrite = null;
-        try {
-            // Otherwise the incarnation has ended meanwhile, or has installed the leader's snapshot.
-            if (previous.equals(file)) {
-                finishAppend();
-                disk.renameFile(LogRewrite.FILE_NAME, LOG_FILE);
-                disk.syncDirectory();
-                file = next;
-                snapshotBytes = newSnapshotBytes;
-                entryBytes -= compactedBytes;
-                closeInBackground(previous);
-            } else {
-                disk.deleteFile(LogRewrite.FILE_NAME);
-                closeInBackground(next);
-            }
-        } catch (IOException e) {
-            throw describeFailure(disk, "write", e);
+            AtomicReference<WriteAheadLog> target, LogRewrite.Result written, long compactedBytes) {
+        // Unless the incarnation has ended meanwhile, or has installed the leader's snapshot.
+        boolean current = target.equals(file);
+        AtomicReference<WriteAheadLog> unlinked = new AtomicReference<>(written.file());
+        if (current) {
+            snapshotBytes = written.snapshotBytes();
+            entryBytes -= compactedBytes;
         }
+        writes.submitWrite(
+                () -> {
+                    if (current) {
+                        if (!written.remainingRecords().isEmpty()) {
+                            written.file()
+                                    .writeRecords(written.remainingRecords().iterator());
+                        }
+                        disk.renameFile(LogRewrite.FILE_NAME, LOG_FILE);
+                        disk.syncDirectory();
+                        unlinked.set(target.getAndSet(written.file()));
+                    } else {
+                        disk.deleteFile(LogRewrite.FILE_NAME);
+                    }
+                },
+                () -> {
+                    rewrite = null;
+                    closeInBackground(requireNonNull(unlinked.get()));
+                });
     }
 
     /** Closing a file that has no name frees its blocks, which takes time in proportion. */
@@ -267,15 +300,20 @@ final class LogStore {
             discardSnapshotFile();
         }
         closeLog();
-        try {
-            file = snapshotFile == null
-                    ? WriteAheadLog.replaceFile(disk, LOG_FILE, records)
-                    : snapshotFile.replaceFile(disk, LOG_FILE, entries);
-        } catch (IOException e) {
-            throw describeFailure(disk, "write", e);
-        }
+        AtomicReference<WriteAheadLog> next = new AtomicReference<>();
+        SnapshotFile written = snapshotFile;
+        writes.submitWrite(
+                () -> next.set(
+                        written == null
+                                ? WriteAheadLog.replaceFile(disk, LOG_FILE, records)
+                                : written.replaceFile(disk, LOG_FILE, entries)),
+                () -> {});
+        writes.holdEffects();
+        file = next;
         snapshotFile = null;
         records.forEach(this::trackRecord);
+        savedIndex = position.getIndex();
+        nextIndex = savedIndex + 1;
     }
 
     private LogFileRecord encodeEntries(RaftLog log, long firstIndex) {
@@ -313,15 +351,17 @@ final class LogStore {
                     .build();
             entryBytes += record.getSerializedSize();
         }
-        nextIndex = position.getIndex() + 1;
     }
 
     /** Ends the current incarnation's log. It stays on disk until {@link #saveLog} gets one that is as new. */
     void closeLog() {
-        if (file != null) {
-            finishAppend();
-            closeFile(file);
+        AtomicReference<WriteAheadLog> closed = file;
+        if (closed != null) {
             file = null;
+            appends.forEach(append -> trackRecord(append.record));
+            appends.clear();
+            writes.submitWrite(() -> requireNonNull(closed.get()).close(), () -> {});
+            writes.holdEffects();
         }
     }
 
@@ -334,6 +374,10 @@ final class LogStore {
         }
     }
 
+    WriteQueue getWrites() {
+        return writes;
+    }
+
     GroupFile getGroupFile() {
         return groupFile;
     }
@@ -343,7 +387,7 @@ final class LogStore {
                 "cannot %s the replicated log in %s: %s".formatted(action, disk, cause.getMessage()), cause);
     }
 
-    /** Returns the end of the durable log, or the default instance if there is none. */
+    /** Returns the end of the log that is durable before the next message leaves, or the default instance if there is none. */
     LogPosition getPosition() {
         return position;
     }
@@ -361,14 +405,13 @@ final class LogStore {
         return slowSyncCount >= MAX_SLOW_SYNC_COUNT || isDiskStalled();
     }
 
-    /** Returns whether the append in progress, or the last two, took too long for this node to be part of a quorum. */
+    /** Returns whether the write in progress, or the last two appends, took too long for this node to be part of a quorum. */
     boolean isDiskFailing() {
-        return loop.nanoTime() < failingUntilNanos
-                || (append != null && loop.nanoTime() - append.getStartNanos() > FAILING_SYNC_NANOS);
+        return loop.nanoTime() < failingUntilNanos || writes.getElapsedNanos() > FAILING_SYNC_NANOS;
     }
 
-    /** Returns whether the append in progress has taken as long as the slow syncs that end a leadership. */
+    /** Returns whether the write in progress has taken as long as the slow syncs that end a leadership. */
     boolean isDiskStalled() {
-        return append != null && loop.nanoTime() - append.getStartNanos() > MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS;
+        return writes.getElapsedNanos() > MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS;
     }
 }

@@ -35,6 +35,11 @@ final class LogWriter {
         member.runIfOpen(() -> store.startSaving(member.getGroup(), node.state().log(), this::handleSaved));
     }
 
+    /** Also takes the entries that would wait for the append in progress. */
+    void submitAllEntries() {
+        member.runIfOpen(() -> store.submitLog(member.getGroup(), node.state().log(), this::handleSaved));
+    }
+
     /** Replaces MicroRaft's task, which would count the leader's whole log as durable. */
     void flushLeaderLog() {
         startSaving();

@@ -26,7 +26,9 @@ import io.microraft.persistence.RestoredRaftState;
 import io.microraft.report.RaftNodeReport;
 import java.time.ZoneOffset;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,6 +54,8 @@ final class RaftMember {
     private final FailureDetector failureDetector;
     private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
     private final LogTruncation truncation = new LogTruncation();
+    /** When the oldest unanswered pre-vote request to each node was sent. */
+    private final Map<Integer, Long> preVoteNanosByNode = new HashMap<>();
     /** The term in which the replica has been told that it leads, or 0. */
     private int leadershipTerm;
 
@@ -136,6 +140,11 @@ final class RaftMember {
         if (getState().isVotingMember(sender)) {
             latestVoter = sender;
         }
+        Long sentNanos =
+                packet.getType() == RaftPacket.Type.PRE_VOTE_RESPONSE ? preVoteNanosByNode.remove(sender.node()) : null;
+        if (sentNanos != null) {
+            scheduler.setPreVoteRoundTrip(local.getLoop().nanoTime() - sentNanos);
+        }
         if (failureDetector.contestPreVote(sender, packet)) {
             return;
         }
@@ -145,6 +154,10 @@ final class RaftMember {
                 || appendFilter.acceptRequest(packet.getTerm(), packet.getAppendSequence())) {
             deliverPacket(sender, packet);
         }
+    }
+
+    void recordPreVoteRequest(Endpoint recipient) {
+        preVoteNanosByNode.putIfAbsent(recipient.node(), local.getLoop().nanoTime());
     }
 
     private void deliverPacket(Endpoint sender, RaftPacket packet) {
@@ -304,7 +317,7 @@ final class RaftMember {
     }
 
     /** Blocks until the whole log is durable. */
-    void saveLog() {
+    private void saveLog() {
         runIfOpen(() -> local.getStore().saveLog(group, getState().log()));
     }
 

@@ -7,6 +7,7 @@ import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
 import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private double stallNanos;
 
     private long stallUpdateNanos;
+    private long preVoteRoundTripNanos;
     private @Nullable Runnable preVoteTimeout;
     private boolean heartbeatRunning;
     private boolean closed;
@@ -105,7 +107,10 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         if (task instanceof PreVoteTimeoutTask) {
             preVoteTimeout = task;
         }
-        scheduleNanos((long) (schedulingDelay.getTimeoutFactor() * unit.toNanos(delay) / TIME_SCALE), task);
+        long delayNanos = (long) (schedulingDelay.getTimeoutFactor() * unit.toNanos(delay) / TIME_SCALE);
+        // A candidate that gives up before its votes can have arrived only starts the next term.
+        scheduleNanos(
+                task instanceof LeaderElectionTimeoutTask ? delayNanos + preVoteRoundTripNanos : delayNanos, task);
     }
 
     void scheduleNanos(long delayNanos, Runnable task) {
@@ -119,12 +124,17 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         });
     }
 
+    /** Takes the round trip of the latest pre-vote, which an election's votes will have too. */
+    void setPreVoteRoundTrip(long roundTripNanos) {
+        preVoteRoundTripNanos = Math.min(roundTripNanos, LEADER_TIMEOUT_NANOS);
+    }
+
     private void recordLateness(long dueNanos, long nowNanos) {
         schedulingDelay.addSample(dueNanos, nowNanos);
         recordStall(nowNanos - dueNanos);
     }
 
-    /** Notes that the event loop was blocked for {@code durationNanos}, or that a snapshot's syncs could block it so long. */
+    /** Notes that the event loop was blocked for {@code durationNanos}, or that a sync could hold this node's messages so long. */
     void recordStall(long durationNanos) {
         long nowNanos = loop.nanoTime();
         stallNanos = Math.max(

@@ -56,6 +56,8 @@ final class RaftTransport implements Transport {
         } else if (message instanceof AppendEntriesSuccessResponse) {
             member.getWriter().sendAcknowledgement(recipient, packet);
             return;
+        } else if (message instanceof PreVoteRequest) {
+            member.recordPreVoteRequest(recipient);
         } else if (message instanceof AppendEntriesFailureResponse) {
             packet.setCommitIndex(member.getState().commitIndex());
         }

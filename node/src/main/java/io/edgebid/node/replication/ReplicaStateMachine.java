@@ -139,7 +139,7 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
         // MicroRaft then drops entries from memory, which the file needs until it has the snapshot.
-        member.saveLog();
+        member.getWriter().submitAllEntries();
         long takenNanos = local.getLoop().nanoTime();
         member.runIfOpen(() ->
                 replica.takeSnapshot().forEach(part -> chunkConsumer.accept(new DatedSnapshotPart(part, takenNanos))));

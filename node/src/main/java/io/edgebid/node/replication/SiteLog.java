@@ -26,6 +26,9 @@ public final class SiteLog implements ReplicatedLog {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteLog.class);
     private static final long TRANSFER_TIMEOUT_NANOS = 400_000_000;
+    /** How long a shutdown waits for the last writes, after which another voter can vouch for this node's disk. */
+    private static final long CLOSE_TIMEOUT_NANOS = 5_000_000_000L;
+
     private static final long WARNING_PERIOD_NANOS = 10_000_000_000L;
 
     /** Members, groups and fences are compared as messages, so a later release's field would make equal ones differ. */
@@ -89,7 +92,9 @@ public final class SiteLog implements ReplicatedLog {
             // Every second tick of the node.
             loop.schedule(Timing.TICK_INTERVAL + Timing.computeTickDelay(loop.nanoTime()), () -> {
                 tickScheduled = false;
-                runTick();
+                if (started) {
+                    runTick();
+                }
             });
         }
     }
@@ -319,13 +324,7 @@ public final class SiteLog implements ReplicatedLog {
 
     @Override
     public void transferLeadership(Runnable onFinished) {
-        AtomicBoolean finished = new AtomicBoolean();
-        Runnable finishTransfer = () -> {
-            if (!finished.getAndSet(true)) {
-                onFinished.run();
-            }
-        };
-        platformLoop.schedule(TRANSFER_TIMEOUT_NANOS, finishTransfer);
+        Runnable finishTransfer = addTimeout(onFinished, TRANSFER_TIMEOUT_NANOS);
         loop.execute(() -> {
             RaftMember member = local.getMember();
             if (member == null) {
@@ -339,9 +338,25 @@ public final class SiteLog implements ReplicatedLog {
     @Override
     public void stop(Runnable onStopped) {
         transferLeadership(() -> {
+            started = false;
             loop.runGuarded(local::leaveGroupAtShutdown);
-            loop.stop();
-            onStopped.run();
+            Runnable finishStop = () -> {
+                loop.stop();
+                onStopped.run();
+            };
+            local.getStore().getWrites().runEffect(addTimeout(finishStop, CLOSE_TIMEOUT_NANOS));
         });
+    }
+
+    /** Returns a task that runs {@code action} once. It runs by itself after {@code timeoutNanos}. */
+    private Runnable addTimeout(Runnable action, long timeoutNanos) {
+        AtomicBoolean finished = new AtomicBoolean();
+        Runnable task = () -> {
+            if (!finished.getAndSet(true)) {
+                action.run();
+            }
+        };
+        platformLoop.schedule(timeoutNanos, task);
+        return task;
     }
 }

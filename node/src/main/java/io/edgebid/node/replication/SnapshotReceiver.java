@@ -32,6 +32,10 @@ final class SnapshotReceiver {
 
     /** Runs {@code delivery} for a snapshot request at once, later, or never. The leader repeats a lost one. */
     void receiveRequest(RaftMember member, RaftPacket packet, Runnable delivery) {
+        if (local.getStore().getWrites().isHoldingEffects()) {
+            // The previous snapshot may still need the temporary file, and a stalled disk must not accumulate them.
+            return;
+        }
         List<SnapshotChunk> chunks = completeChunks(member.getState().snapshotChunkCollector(), packet);
         List<ByteString> bytes = chunks.stream()
                 .map(chunk -> ((SnapshotPart) chunk.getOperation()).encodeBytes())

@@ -30,7 +30,10 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -46,6 +49,8 @@ public final class NodeServer {
     public static final String WARM_UP_LOG_KEY = "warm_up";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+
+    private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
     private final ResolvedConfig config;
     private final NodeId id;
@@ -183,12 +188,28 @@ public final class NodeServer {
         });
 
         if (stopped.await(timeouts.total().toMillis(), TimeUnit.MILLISECONDS)) {
+            closeResources();
+        } else {
+            LOG.warn("node {} did not stop within {} s", id, timeouts.total().toSeconds());
+        }
+    }
+
+    /** Closing waits for each write in progress. The exit of the process releases the data directory without that. */
+    private void closeResources() throws InterruptedException, IOException {
+        FutureTask<Boolean> closing = new FutureTask<>(() -> {
             loop.close();
             apiLoop.close();
             dataDirectory.close();
+            return true;
+        });
+        Thread.ofPlatform().daemon().name("close").start(closing);
+        try {
+            var _ = closing.get(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             LOG.info("node {} stopped", id);
-        } else {
-            LOG.warn("node {} did not stop within {} s", id, timeouts.total().toSeconds());
+        } catch (TimeoutException _) {
+            LOG.warn("node {} stopped, but a write to its disk has not ended within {} s", id, CLOSE_TIMEOUT_SECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException("cannot close the data directory: " + e.getCause(), e);
         }
     }
 

@@ -21,7 +21,9 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -56,6 +58,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private final ExecutorService logExecutor =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-sync", /* daemon= */ true));
+    private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final boolean usesEpoll = Epoll.isAvailable();
     private final BootClock clock = BootClock.createSystemClock();
     private final Consumer<Throwable> fatalErrorHandler;
@@ -142,12 +145,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                             + binding.cause().getMessage(),
                     binding.cause());
         }
+        listeners.add(binding.channel());
         return binding.channel();
     }
 
     /** Closes every socket and ends the thread. Must be called from another thread. */
     @Override
     public void close() {
+        // Netty logs a stack trace for each connection that it accepts during its shutdown.
+        listeners.stream()
+                .filter(Channel::isOpen)
+                .forEach(listener -> listener.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
         executor.parent()
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);

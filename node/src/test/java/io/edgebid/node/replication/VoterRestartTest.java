@@ -173,7 +173,7 @@ class VoterRestartTest {
     void waitsForLearnerWhosePromotionMayHaveCommitted() {
         startReplacement();
         site.nodes.get(1).syncNanos = 100 * SimulatedSite.MILLISECOND;
-        site.runUntil(1000, () -> site.nodes.get(1).getBusyNanos() > 0);
+        site.runUntil(1000, () -> !site.nodes.get(1).log.getVoters().contains(2));
         site.isolateNode(1);
         assertRecoveryWaitsFor(3, 0);
     }

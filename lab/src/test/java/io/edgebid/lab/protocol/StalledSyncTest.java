@@ -1,0 +1,105 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.SimulationListener;
+import io.edgebid.node.replication.SnapshotInterval;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk stalls just as its node replaces a file. That stops none of the node's tasks. */
+class StalledSyncTest extends AbstractCheckpointTest {
+    private static final int STALL_MILLIS = 10_000;
+
+    private int renameCount;
+
+    @Test
+    void stallDuringASnapshotStopsNoTask() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 1).startCity();
+        SimulatedNode follower = findFollower();
+        startTaskAndStall(follower, 1);
+
+        for (String id : createIds("other", SnapshotInterval.DEFAULT.entryCount() + 200)) {
+            city.submitTask(ORIGIN, createTask(id).setAcceleratorSlots(2));
+        }
+
+        assertTaskSurvives(1);
+    }
+
+    /** The standby installs a snapshot, and the follower records the new voters. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stallDuringAChangeOfVotersStopsNoTask(boolean stallsStandby) {
+        city = CityFixture.builder().addSite(ORIGIN, 4, 1).startCity();
+        SimulatedNode dead = findFollower();
+        dead.cutPower();
+        SimulatedNode follower = city.listNodes(ORIGIN).stream()
+                .filter(node -> node.isAlive()
+                        && node.getStatus().voter()
+                        && !node.getStatus().leader())
+                .findFirst()
+                .orElseThrow();
+        startTaskAndStall(stallsStandby ? city.getNode(ORIGIN, 3) : follower, 1);
+
+        assertTaskSurvives(1);
+    }
+
+    /** The first rename stores the fence, and the second the new group's log. Node 0 founds that group. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "2, 1", "2, 2"})
+    void stallDuringARecoveryStopsNoTask(int survivor, int renameNumber) {
+        city = CityFixture.builder().addSite(ORIGIN, 9, 1).startCity();
+        startTaskAndStall(city.getNode(ORIGIN, survivor), renameNumber);
+        city.advanceMillis(10_000);
+
+        List.of(1, 2 - survivor).forEach(index -> city.getNode(ORIGIN, index).restart(DiskState.INTACT));
+
+        assertTaskSurvives(renameNumber);
+    }
+
+    @Test
+    void shutdownDoesNotWaitForAStalledLog() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 1).startCity();
+        SimulatedNode follower = findFollower();
+        follower.stallDisk(Timing.fromMillis(600_000));
+        city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2));
+
+        follower.shutDown();
+
+        city.runUntil(() -> !follower.isAlive(), 10_000);
+    }
+
+    private void startTaskAndStall(SimulatedNode node, int renameNumber) {
+        assertPlaced(
+                city.submitPinnedTask(ORIGIN, createTask(TASK), node.getId().index()), ORIGIN);
+        city.getSimulation().addListener(new SimulationListener() {
+            @Override
+            public void onDiskOperation(NodeId id, MemoryDisk.Operation operation, boolean completed) {
+                if (id.equals(node.getId())
+                        && operation == MemoryDisk.Operation.RENAME
+                        && completed
+                        && ++renameCount == renameNumber) {
+                    node.stallDisk(Timing.fromMillis(STALL_MILLIS));
+                }
+            }
+        });
+    }
+
+    private void assertTaskSurvives(int renameNumber) {
+        city.advanceMillis(60_000);
+
+        assertThat(renameCount).isGreaterThanOrEqualTo(renameNumber);
+        assertExecutionSites(TASK, ORIGIN);
+        assertRunningAt(TASK, ORIGIN);
+    }
+}
