@@ -51,6 +51,7 @@ public final class LeaderContext {
     private long nowNanos;
     private long runningSinceNanos;
     private long totalSyncNanos;
+    private long commitLatencyNanos;
     private long nextCommitNanos = Timing.NEVER;
     private long lastId;
     private long committedRecordCount;
@@ -247,6 +248,15 @@ public final class LeaderContext {
                         .setStatus(PlacementStatus.newBuilder()
                                 .setAttempt(attempt)
                                 .setPhase(PlacementPhase.PLACEMENT_PHASE_GONE)));
+    }
+
+    /** Takes how long this leader's recent commits took. */
+    public void setCommitLatencyNanos(long latencyNanos) {
+        commitLatencyNanos = latencyNanos;
+    }
+
+    public long getCommitLatencyNanos() {
+        return commitLatencyNanos;
     }
 
     /** Sends a message that states nothing about the ledger to another site, without waiting for a commit. */

@@ -38,7 +38,8 @@ public final class SiteLeaseHolder {
 
     /**
      * What a cut of 2 s leaves of a lease, after the drift, the executor's kill margin, a tick at each end and two commits.
-     * It must cover the renewal interval, the round trip that the cut interrupts, and the first one after it.
+     * It must cover the renewal interval, the round trip that the cut interrupts, and the first one after it. Slow
+     * commits lengthen each of those, and a failover too.
      */
     private static final long RENEWAL_BUDGET = Timing.fromMillis(1150);
 
@@ -159,7 +160,10 @@ public final class SiteLeaseHolder {
             // Confirms renew the lease too, but only a request tells the origin that this host is alive.
             if (context.getAge(renewal.requestNanos)
                     < (overdue ? RETRY_INTERVAL : Timing.SITE_LEASE_RENEWAL_INTERVAL)) {
-                long intervalNanos = RENEWAL_BUDGET - 2 * getRttNanos.applyAsLong(origin);
+                long intervalNanos = RENEWAL_BUDGET
+                        - 2
+                                * (getRttNanos.applyAsLong(origin)
+                                        + Math.min(context.getCommitLatencyNanos(), Timing.REPLY_TIMEOUT));
                 boolean early = intervalNanos < Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.TICK_INTERVAL / 2
                         && context.getAge(Math.max(renewal.requestNanos, renewal.extraRequestNanos))
                                 > intervalNanos - Timing.TICK_INTERVAL;
@@ -169,6 +173,13 @@ public final class SiteLeaseHolder {
                     context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request.setLastAttemptId(0)));
                 }
                 continue;
+            }
+            if (renewal.requestNanos == Timing.NEVER
+                    && context.getAge(context.getStartNanos()) < Timing.TICK_INTERVAL) {
+                // A failover has used up much of the lease. Without statuses, a request need not wait for a commit.
+                context.sendImmediately(
+                        origin,
+                        SiteMessage.newBuilder().setLeaseRequest(request.clone().setLastAttemptId(0)));
             }
             renewal.requestNanos = context.getNowNanos();
             if (age >= WITNESS_AGE) {

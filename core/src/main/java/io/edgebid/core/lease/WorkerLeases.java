@@ -120,11 +120,19 @@ public final class WorkerLeases {
     /** Renews the leases asked for since the last tick, together. */
     public void tick() {
         for (WorkerSession session : sessionsByNode.values()) {
-            if (session.renewalDue) {
+            if (session.renewalDue || hasOutdatedSiteLease(session)) {
                 renew(session);
             }
         }
         committees.tick();
+    }
+
+    /** What a worker's copy lacks of a renewal is missing in a failover, so it does not wait for the next heartbeat. */
+    private boolean hasOutdatedSiteLease(WorkerSession session) {
+        return isPresent(session)
+                && session.grantedExpiriesByLease.entrySet().stream()
+                        .anyMatch(granted -> granted.getValue() + Timing.WORKER_HEARTBEAT_INTERVAL
+                                <= siteLeases.getExpiryNanos(granted.getKey()));
     }
 
     /** Lists the machines whose lease is over or was released. */
@@ -472,5 +480,8 @@ public final class WorkerLeases {
                 }
             }
         }
+        session.grantedExpiriesByLease.clear();
+        session.siteLeases.forEach(
+                lease -> session.grantedExpiriesByLease.put(lease, siteLeases.getExpiryNanos(lease)));
     }
 }

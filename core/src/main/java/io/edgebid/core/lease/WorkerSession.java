@@ -7,8 +7,10 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ final class WorkerSession {
     final int node;
     final List<Integer> machines = new ArrayList<>();
     final Set<LeaseId> siteLeases = new LinkedHashSet<>();
+    /** The end of each site lease at the latest renewal of the worker lease. */
+    final Map<LeaseId, Long> grantedExpiriesByLease = new HashMap<>();
+
     WorkerCommand.@Nullable Builder command;
     int startBytes;
     long incarnation;

@@ -66,10 +66,13 @@ class SiteLeaseHolderTest {
         List<SiteEnvelope> envelopes = takeEnvelopes();
 
         assertThat(envelopes).allMatch(envelope -> envelope.getSerializedSize() < FrameLimits.MAX_FRAME_BYTES);
-        List<LeaseRequest> requests = envelopes.stream()
+        List<LeaseRequest> allRequests = envelopes.stream()
                 .flatMap(envelope -> envelope.getMessagesList().stream())
                 .map(SiteMessage::getLeaseRequest)
                 .toList();
+        // A new leader's first request waits for no commit, so it lists nothing.
+        assertThat(allRequests.getFirst().getStatusesList()).isEmpty();
+        List<LeaseRequest> requests = allRequests.subList(1, allRequests.size());
         assertThat(requests.subList(0, 3))
                 .flatMap(LeaseRequest::getStatusesList)
                 .map(status -> status.getAttempt().getId())

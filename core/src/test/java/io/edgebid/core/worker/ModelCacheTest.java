@@ -11,11 +11,14 @@ import io.edgebid.core.proto.ModelInstruction;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,29 @@ class ModelCacheTest {
         startTask("own", 30);
 
         assertThat(listResidentModels()).containsExactly("own", "large");
+    }
+
+    @Test
+    void readsEachTaskOnceWhateverTheNumberOfModels() {
+        IntStream.range(0, 100).forEach(index -> startTask("model-" + index, 1));
+        AtomicInteger readCount = new AtomicInteger();
+        List<Assignment> countedTasks = new AbstractList<>() {
+            @Override
+            public Assignment get(int index) {
+                readCount.incrementAndGet();
+                return tasks.get(index);
+            }
+
+            @Override
+            public int size() {
+                return tasks.size();
+            }
+        };
+
+        MachineMemory memory = new MachineMemory(store, countedTasks, List.copyOf(store.entries.values()));
+
+        assertThat(memory.getUsedMib()).isEqualTo(100);
+        assertThat(readCount).hasValue(100);
     }
 
     @Test

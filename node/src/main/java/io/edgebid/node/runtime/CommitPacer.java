@@ -24,6 +24,10 @@ final class CommitPacer {
         return bucket.getNextNanos();
     }
 
+    long getLatencyNanos() {
+        return latencyNanos;
+    }
+
     void recordLatency(long sampleNanos) {
         latencyNanos += (sampleNanos - latencyNanos) / 2;
     }

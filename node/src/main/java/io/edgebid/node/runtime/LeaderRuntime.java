@@ -116,6 +116,7 @@ final class LeaderRuntime {
             return;
         }
         context.setTotalSyncNanos(log.getTotalSyncNanos());
+        context.setCommitLatencyNanos(pacer.getLatencyNanos());
         context.setNextCommitNanos(pacer.getNextNanos());
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
