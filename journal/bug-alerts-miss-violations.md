@@ -15,9 +15,11 @@ Both rules compare totals.
 Each node names the tasks that it has run for two scrapes, and `EdgebidTaskRunsTwice` counts each task's executions. A sum of hashes would need no series for each task, but never agrees between nodes under churn.
 A leader reports its history id, and `EdgebidLedgerReplaced` fires when that changes. A rollback of whole disks that nobody marks changes no id, so only the index can show it.
 
+A model that tested from outside also found a false `EdgebidDuplicateExecutions`: one short task at an idle origin gave the window a single sample. The rule now fills in 0.
+
 ## Tests
 
-`ExecutionMetricsTest`, two cases in `monitoring/alerts-test.yml`, and `SecuredCityTest` with a real Prometheus.
+`ExecutionMetricsTest`, three cases in `monitoring/alerts-test.yml`, and `SecuredCityTest` with a real Prometheus.
 
 ## Cost
 

@@ -45,6 +45,15 @@ tests:
           - exp_labels: {site: c, severity: warning, promise: P2}
             exp_annotations: {summary: "Some tasks of site c run nowhere."}
 
+  # The only task of an idle origin runs at one scrape of its node, and between two of the leader.
+  - interval: 15s
+    input_series:
+      - {series: 'edgebid_leader{site="a",node="0"}', values: 1x40}
+      - {series: 'edgebid_site_assigned_tasks{site="a",node="0"}', values: 0x40}
+      - {series: 'edgebid_executions{site="a",node="1",origin="a"}', values: _x19 1 stale}
+    alert_rule_test:
+      - {alertname: EdgebidDuplicateExecutions, eval_time: 6m, exp_alerts: []}
+
   # Task "twice" has two executions and another has none, so the counts agree. Task "moved" is counted twice at one scrape.
   - interval: 1m
     input_series:

@@ -44,10 +44,12 @@ groups:
           summary: "Site {{ $labels.site }} or one of its machines has reserved more {{ $labels.resource }} than it declares."
 
       # Nodes are scraped at different moments, so a moving task can be counted twice. The windows discard that.
+      # An origin without executions has no series, so its 0 is filled in.
       # Old counts would raise false alerts, so without a leader the alert only keeps its state.
       - alert: EdgebidDuplicateExecutions
         expr: |
-          label_replace(min_over_time(sum by (origin) (edgebid_executions)[2m:15s]), "site", "$1", "origin", "(.*)")
+          min_over_time((sum by (site) (label_replace(sum by (origin) (edgebid_executions), "site", "$1", "origin", "(.*)"))
+              or 0 * edgebid:site:known)[2m:15s])
             > on (site) max by (site) (max_over_time(edgebid_site_assigned_tasks[3m]))
             or on (site) (edgebid:site:leaderless
               and on (site) ALERTS{alertname="EdgebidDuplicateExecutions", alertstate="firing"})

@@ -30,6 +30,10 @@ public final class Move {
 
     Consumer<RefusalReason> onRefused = _ -> {};
 
+    /** Set if the move only tests for room. It runs in place of {@link #onRefused} once a winner is found and released. */
+    @Nullable
+    Runnable onTrialWon;
+
     @Nullable
     NegotiationResult result;
 

@@ -177,6 +177,19 @@ public final class MoveCoordinator {
 
     /** The same, with the time at which the source stops even if the winner is not prepared. */
     public void relocate(TaskRecord task, MoveCause cause, long cutoverNanos, Consumer<RefusalReason> onRefused) {
+        Move move = createUnrequestedMove(task, cause, onRefused);
+        move.cutoverNanos = cutoverNanos;
+        start(move);
+    }
+
+    /** Finds out whether a site has room for the task's owed update, and changes nothing. Runs one of the callbacks. */
+    public void startUpdateTrial(TaskRecord task, Runnable onWon, Consumer<RefusalReason> onRefused) {
+        Move move = createUnrequestedMove(task, MoveCause.MOVE_CAUSE_UPDATE, onRefused);
+        move.onTrialWon = onWon;
+        start(move);
+    }
+
+    private Move createUnrequestedMove(TaskRecord task, MoveCause cause, Consumer<RefusalReason> onRefused) {
         TaskRecord moved = cause == MoveCause.MOVE_CAUSE_UPDATE
                 ? task.toBuilder()
                         .setSpec(Placements.getDeclaredSpec(task))
@@ -184,9 +197,8 @@ public final class MoveCoordinator {
                         .build()
                 : task;
         Move move = createMove(moved, cause, null, context.getNowNanos());
-        move.cutoverNanos = cutoverNanos;
         move.onRefused = onRefused;
-        start(move);
+        return move;
     }
 
     /**

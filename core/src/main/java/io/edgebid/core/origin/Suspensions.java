@@ -76,6 +76,13 @@ final class Suspensions {
             moves.refuse(move, reason, List.of());
             return;
         }
+        Runnable onTrialWon = move.onTrialWon;
+        if (onTrialWon != null) {
+            move.onRefused = _ -> onTrialWon.run();
+            origin.releaseHold(move.spec.getId(), winner);
+            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+            return;
+        }
         if (task.hasPreparation()) {
             task = origin.getPreparations().abortPreparation(task, AbortCause.REPLACED);
         }

@@ -68,6 +68,7 @@ public final class MovePlanner {
     /** The tasks whose old version has just found no site. The version that they are owed may fit, so it is tried next. */
     private final Set<String> updateDueTaskIds = new HashSet<>();
 
+    private final UpdateTrials trials = new UpdateTrials();
     private final Set<String> retryingTaskIds = new HashSet<>();
     /** What each open background move away from this site will add to its uplink. */
     private final Map<String, Integer> addedUplinkMbpsByTaskId = new HashMap<>();
@@ -169,6 +170,7 @@ public final class MovePlanner {
         dueNanosByTaskId = nextDueNanos;
         queuedNanosByTaskId = nextQueuedNanos;
         refusedTaskIds.retainAll(nextDueNanos.keySet());
+        trials.retainTasks(nextDueNanos.keySet());
         claims.tick();
     }
 
@@ -178,14 +180,21 @@ public final class MovePlanner {
             retryingTaskIds.add(taskId);
         }
         updateDueTaskIds.remove(taskId);
-        moves.relocate(task, cause, reason -> {
-            if (cause != MoveCause.MOVE_CAUSE_UPDATE && isUpdating(task) && !isTransient(reason)) {
+        Consumer<RefusalReason> onRefused = reason -> {
+            if (cause == MoveCause.MOVE_CAUSE_UPDATE) {
+                trials.recordRefusal(taskId);
+            } else if (isUpdating(task) && !isTransient(reason) && !UpdateTrials.isUpdateFutile(task)) {
                 updateDueTaskIds.add(taskId);
             }
             retryingTaskIds.remove(taskId);
             refusedTaskIds.add(taskId);
             claims.recordRefusal(task, reason);
-        });
+        };
+        if (cause == MoveCause.MOVE_CAUSE_UPDATE && trials.isTrialRequired(task)) {
+            moves.startUpdateTrial(task, () -> trials.recordWin(taskId), onRefused);
+        } else {
+            moves.relocate(task, cause, onRefused);
+        }
     }
 
     /** Returns whether the refusal says nothing about the room for the task. */

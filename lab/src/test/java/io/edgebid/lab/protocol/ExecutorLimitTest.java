@@ -117,7 +117,7 @@ class ExecutorLimitTest extends AbstractProtocolTest {
         startTasksOnWithdrawnSlots();
         var offload = city.startOffload(ORIGIN, TASK + "-0");
         city.recordFrames(CityFixture.hasMessage(SiteMessage::hasSuspend)).awaitFrame();
-        var replies = city.interceptFrames(CityFixture.isFrom(HOST));
+        var replies = city.interceptFrames(CityFixture.isFrom(HOST).and(CityFixture.isTo(ORIGIN)));
 
         assertRefused(city.awaitAnswer(offload), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
         replies.stopCapture();

@@ -3,7 +3,10 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
@@ -13,6 +16,7 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
@@ -40,6 +44,45 @@ class OwedUpdateTest extends AbstractUpdateTest {
 
         assertUpdated();
         restartSite(HOST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"new, 1024", "detector, 1024", "detector, 1000"})
+    void roomThatFitsBothVersionsRestartsTheOldOne(String newModel, int newMemoryMib) {
+        List<String> ids = createIds(TASK, 6);
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 6, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 6, NO_CACHE)));
+        ids.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id), HOST), HOST));
+        city.advanceMillis(5000);
+        failPreparations(ORIGIN, 100);
+        for (String id : ids) {
+            Answer answer = putTask(
+                    createTask(id).setModel(newModel).setMemoryMib(newMemoryMib).setParameters("broken"));
+            assertThat(answer.getPreparing()).isTrue();
+        }
+        city.advanceMillis(1000);
+        for (int index = 0; index < ids.size(); index++) {
+            TaskSpec.Builder filler = createTask("filler-" + index).setLatencyLimitMs(5);
+            while (city.submitTask(ORIGIN, filler).getOutcome() != Outcome.OUTCOME_PLACED) {
+                city.advanceMillis(50);
+            }
+        }
+        // A model that is loaded would otherwise be prepared before its failure.
+        city.getNode(ORIGIN, 3).getProcessModel().setPreparationStalls(() -> Timing.fromMillis(1000));
+        city.getNode(HOST, 3).kill();
+        city.advanceMillis(8000);
+
+        for (int index = 0; index < ids.size(); index++) {
+            city.cancelTask(ORIGIN, "filler-" + index);
+            city.advanceMillis(570);
+        }
+        city.advanceMillis(2000);
+
+        for (String id : ids) {
+            assertRunningAt(id, ORIGIN);
+            assertThat(city.getTask(ORIGIN, id).getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
+        }
     }
 
     @Test
