@@ -39,10 +39,10 @@ final class LostWinners {
         }
     }
 
-    /** Returns whether the task's owed move should wait for the site to reply. */
-    boolean isWaiting(TaskRecord task) {
-        Loss loss = findLoss(task);
-        return loss != null && hosts.isSilent(loss.site());
+    /** Returns whether a move with this cause should wait for the site to reply. Only the owed one does. */
+    boolean isWaiting(TaskRecord task, MoveCause cause) {
+        String site = findSite(task, cause);
+        return site != null && hosts.isSilent(site);
     }
 
     /** Returns the only site that a move with this cause should ask, or null. */

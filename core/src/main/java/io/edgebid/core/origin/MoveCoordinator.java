@@ -135,8 +135,8 @@ public final class MoveCoordinator {
     }
 
     /** Returns whether the task's preparations have failed so often, or so recently, that a move which no client asks for must wait. */
-    public boolean isBackingOff(TaskRecord task) {
-        return origin.getPreparations().getLostWinners().isWaiting(task)
+    public boolean isBackingOff(TaskRecord task, MoveCause cause) {
+        return origin.getPreparations().getLostWinners().isWaiting(task, cause)
                 || origin.getPreparations()
                         .getFailedWinners()
                         .isBackingOff(

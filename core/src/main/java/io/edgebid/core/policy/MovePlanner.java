@@ -244,7 +244,7 @@ public final class MovePlanner {
         boolean delayed = quadruplingCount >= 0
                 && context.getAge(tasks.getMoveNanos(task)) < (FAILED_MOVE_DELAY << (2 * quadruplingCount));
         return moves.isMovable(task)
-                && (cause == MoveCause.MOVE_CAUSE_FAILURE || !(delayed || moves.isBackingOff(task)));
+                && (cause == MoveCause.MOVE_CAUSE_FAILURE || !(delayed || moves.isBackingOff(task, cause)));
     }
 
     /** Returns why a policy may not move this origin's task now, or null if it may. */
