@@ -84,7 +84,7 @@ public final class CheckpointGate {
                 && Placements.matches(task.getPlacement(), site, reported.getAttempt());
         // A completion waits for its blob only if an update continues from it.
         boolean ending = task != null && Placements.isEndedBy(task, site, reported);
-        boolean stopped = !ending && Placements.isStopped(reported);
+        boolean stopped = !ending && Checkpoints.isStopped(reported);
         boolean lacking = lacksBlob(reported.getCheckpoint());
         boolean needed = lacking
                 && context.getLedger().hasFormat(Formats.RELEASE_0_3)
@@ -102,7 +102,7 @@ public final class CheckpointGate {
                     status.getCheckpoint().getBlob(),
                     findSource(site),
                     () -> {
-                        delays.recordCopy(attempt.getTaskId(), reportNanos);
+                        delays.recordCopy(reported, reportNanos);
                         origin.getStateFetches().recordArrival(reported);
                         moves.handleStatus(site, reported, /* stale= */ true);
                     });

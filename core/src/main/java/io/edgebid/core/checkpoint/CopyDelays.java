@@ -3,6 +3,7 @@ package io.edgebid.core.checkpoint;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.LinkedHashMap;
@@ -19,9 +20,16 @@ final class CopyDelays {
     /** @param sinceNanos the origin has had every state that its host reported before this */
     private record Delay(long sinceNanos, long reportNanos) {}
 
+    /** The delay of a task's previous placement says nothing about its next one. */
+    private record PlacementKey(Attempt attempt, long epoch) {
+        static PlacementKey of(PlacementStatus status) {
+            return new PlacementKey(status.getAttempt(), status.getEpoch());
+        }
+    }
+
     private final LeaderContext context;
     /** In the order of their last reports. */
-    private final SequencedMap<String, Delay> delaysByTaskId = new LinkedHashMap<>();
+    private final SequencedMap<PlacementKey, Delay> delaysByPlacement = new LinkedHashMap<>();
 
     CopyDelays(LeaderContext context) {
         this.context = context;
@@ -30,20 +38,20 @@ final class CopyDelays {
     /** Returns the current host's status with the error set or cleared. {@code waiting} says that its blob is not stored. */
     PlacementStatus markStatus(TaskRecord task, PlacementStatus status, boolean waiting) {
         long nowNanos = context.getNowNanos();
-        while (!delaysByTaskId.isEmpty()
-                && nowNanos - delaysByTaskId.firstEntry().getValue().reportNanos() > Timing.LINK_TIMEOUT) {
-            delaysByTaskId.pollFirstEntry();
+        while (!delaysByPlacement.isEmpty()
+                && nowNanos - delaysByPlacement.firstEntry().getValue().reportNanos() > Timing.LINK_TIMEOUT) {
+            delaysByPlacement.pollFirstEntry();
         }
-        String taskId = task.getSpec().getId();
+        PlacementKey key = PlacementKey.of(status);
         boolean shown = task.getCheckpointError().equals(DELAY_ERROR);
-        Delay delay = delaysByTaskId.get(taskId);
+        Delay delay = delaysByPlacement.get(key);
         if (waiting) {
             // An earlier leader's error stands until a copy has arrived.
             long sinceNanos = delay != null ? delay.sinceNanos() : shown ? Timing.NEVER : nowNanos;
             delay = new Delay(sinceNanos, nowNanos);
-            delaysByTaskId.putLast(taskId, delay);
+            delaysByPlacement.putLast(key, delay);
         } else if (Checkpoints.hasState(status.getCheckpoint())) {
-            delaysByTaskId.remove(taskId);
+            delaysByPlacement.remove(key);
             delay = null;
         }
         boolean delayed = delay == null
@@ -57,8 +65,9 @@ final class CopyDelays {
     }
 
     /** The origin has stored the state of a status that arrived at {@code reportNanos}. */
-    void recordCopy(String taskId, long reportNanos) {
-        delaysByTaskId.computeIfPresent(
-                taskId, (_, delay) -> new Delay(Math.max(delay.sinceNanos(), reportNanos), delay.reportNanos()));
+    void recordCopy(PlacementStatus status, long reportNanos) {
+        delaysByPlacement.computeIfPresent(
+                PlacementKey.of(status),
+                (_, delay) -> new Delay(Math.max(delay.sinceNanos(), reportNanos), delay.reportNanos()));
     }
 }

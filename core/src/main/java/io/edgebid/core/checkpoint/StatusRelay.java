@@ -109,7 +109,7 @@ public final class StatusRelay {
             if (!completion) {
                 keepStatus(relayed);
             }
-            if (Placements.isStopped(status)) {
+            if (Checkpoints.isStopped(status)) {
                 acknowledgeStatus(relayed.getHost(), relayed);
             }
         };

@@ -2,9 +2,9 @@ package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.origin.Placements;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Generation;
@@ -96,13 +96,13 @@ public final class StateSender {
         List<String> witnesses = generation.getWitnessesList().stream()
                 .filter(context.getDirectory()::containsSite)
                 .toList();
-        if (status.getCheckpoint().hasBlob() && !Placements.isCompletion(status)) {
+        if (status.getCheckpoint().hasBlob() && !status.getCompleted()) {
             witnesses = witnesses.stream()
                     .filter(witness -> !isSilent(witness))
                     .limit(1)
                     .toList();
         }
-        if (Placements.isStopped(status)) {
+        if (Checkpoints.isStopped(status)) {
             acknowledgedByStop.putIfAbsent(new Stop(origin, status.getAttempt(), status.getEpoch()), false);
         }
         RelayedStatus relayed = RelayedStatus.newBuilder()

@@ -1,6 +1,7 @@
 package io.edgebid.core.model;
 
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.StateVersion;
 import io.edgebid.core.proto.TaskSpec;
@@ -142,6 +143,13 @@ public final class Checkpoints {
         }
         return !(hasState(late) && hasSameState(late, stored))
                 && version.getElapsedMs() - continuedMs > (version.getIsFinal() ? 0 : MAX_LOSS_MS);
+    }
+
+    /** Returns whether the status has the last state of an execution. */
+    public static boolean isStopped(PlacementStatus status) {
+        return status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
+                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
     }
 
     public static PlacementStatus removeBlob(PlacementStatus status) {

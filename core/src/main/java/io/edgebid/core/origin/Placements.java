@@ -119,13 +119,6 @@ public final class Placements {
                 : isEndedByLateStatus(task, status);
     }
 
-    /** Returns whether the status has the last state of an execution. */
-    public static boolean isStopped(PlacementStatus status) {
-        return status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
-                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
-                || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
-    }
-
     /** Returns whether the status of an earlier placement reports the completion of the task's current version. */
     static boolean isEndedByLateStatus(TaskRecord task, PlacementStatus status) {
         return isCompletion(status)

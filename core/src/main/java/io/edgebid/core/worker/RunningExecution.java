@@ -249,9 +249,7 @@ final class RunningExecution {
     }
 
     private String describeCheckpointError(TaskExecutor.Progress progress) {
-        boolean stopInterrupted = killedWhileStopping
-                && (!progress.state().isEmpty() || Checkpoints.hasState(assignment.getCheckpoint()));
-        return stopInterrupted && progress.checkpointError().isEmpty()
+        return killedWhileStopping && progress.checkpointError().isEmpty()
                 ? INTERRUPTED_STOP_ERROR
                 : progress.checkpointError();
     }

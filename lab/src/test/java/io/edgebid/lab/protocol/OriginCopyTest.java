@@ -138,6 +138,18 @@ class OriginCopyTest extends AbstractCheckpointTest {
     }
 
     @Test
+    void offloadSoonAfterARecallShowsNoError() {
+        startTaskAtHost(100_000);
+        awaitMove(city.recallTask(ORIGIN, TASK), ORIGIN);
+        city.advanceMillis(5000);
+
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
+        city.advanceMillis(10_000);
+
+        assertThat(hasReportedLoss(TASK)).isFalse();
+    }
+
+    @Test
     void statesWithinTheCheckpointRateShowNoError() {
         List<String> ids = startLargeStatesOnThinUplink(10);
 

@@ -187,6 +187,19 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                         .isEqualTo(stateSize));
     }
 
+    @Test
+    void guestShowsACheckpointErrorWhileTwoVotersOfItsHostCannotStoreItsStates() {
+        startTaskAtOrigin();
+        awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 2000);
+        city.advanceMillis(6000);
+        assertThat(hasReportedLoss(TASK)).isFalse();
+
+        city.listNodes(HOST).subList(0, 2).forEach(this::stallBlobWrites);
+        city.advanceMillis(12_000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).contains("has not stored");
+    }
+
     /** Spreads the tasks over the origin's other machines. */
     private List<String> submitTasks(int count, SimulatedNode excluded) {
         List<SimulatedNode> nodes = new ArrayList<>(city.listNodes(ORIGIN));

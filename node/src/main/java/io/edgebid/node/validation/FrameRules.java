@@ -170,6 +170,8 @@ final class FrameRules {
             entry(".locations", 16),
             entry("FailureLocation.slots", 32),
             entry(".source_nodes", 16),
+            // A leader of release 0.4.0 can concatenate the lists of two checkpoints.
+            entry("Checkpoint.versions", FRAME_BOUNDED),
             entry(".announcements", FRAME_BOUNDED),
             entry(".blobs", FRAME_BOUNDED),
             entry("_hold_ids", FRAME_BOUNDED),

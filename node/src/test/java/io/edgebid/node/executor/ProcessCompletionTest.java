@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class ProcessCompletionTest {
@@ -25,6 +26,21 @@ class ProcessCompletionTest {
             ExecutionStatus status = worker.startTask("slow").waitForStatus(ExecutionStatus::getCompleted);
 
             assertThat(status.getPhase()).isNotEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a process decides when it stops working after SIGTERM",
+            withExceptions = AssertionError.class)
+    void processWorksNoLongerThanItsDuration(@TempDir Path directory) throws Exception {
+        Prerequisites.requireUserNamespaces();
+        String script = "(trap 'echo edgebid:checkpoint in time; exit' TERM; echo edgebid:ready;"
+                + " sleep 1 & wait; echo edgebid:checkpoint overrun) & trap : TERM; wait; wait";
+        Map<String, ?> model = Map.of("command", ProcessWorker.createShellCommand(script));
+
+        try (ProcessWorker worker = new ProcessWorker(directory, Map.of("models", Map.of("forked", model)))) {
+            assertThat(worker.startTask("forked", "", 300).waitForOutput()).isEqualTo("in time");
         }
     }
 }

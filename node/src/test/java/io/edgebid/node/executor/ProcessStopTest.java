@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class ProcessStopTest {
@@ -81,6 +82,14 @@ class ProcessStopTest {
                         + " echo edgebid:ready; wait";
 
         assertFinalCheckpoints(Map.of("stop_timeout_ms", 60_000), Map.of("helper", script));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: it is killed before it has a final state",
+            withExceptions = AssertionError.class)
+    void processThatOutlastsItsStopTimeoutKeepsItsFinalState() throws Exception {
+        assertFinalCheckpoints(Map.of("stop_timeout_ms", 100), Map.of("slow", "exec sh task.sh 600"));
     }
 
     private void assertFinalCheckpoints(Map<String, ?> settings, Map<String, String> scripts) throws Exception {
