@@ -7,7 +7,17 @@
 **Fix.** A step counts only if the execution was working at both of its ends. The executor calls the worker when a process becomes ready, so little is left out.
 The second checker no longer allows a process that step.
 
-**The other direction** is not a defect of the count. A task works until its process has handled SIGTERM, which the worker sends at its first step after the duration,
-and a forked child gets it once its parent has exited ([why](process-stop.md)). On a busy machine that took 0.209 s. Stopping earlier would trade it for the early completion.
-
 **Test.** `WorkerTest.stepInWhichAProcessBecomesReadyIsNotRunningTime`.
+
+## Open: a process works past its duration
+
+A task of 2 s worked for 2.209 s on a busy machine. The count is right: the worker sends SIGTERM at its first step after the duration, a forked child gets it once its parent has exited, and each handles it when it chooses.
+
+| Option | Why not |
+|---|---|
+| SIGKILL at the duration | It is the only signal that ends the work at a known time, and it loses the final state from which an update continues |
+| SIGTERM to every process at once | It loses the checkpoints of wrappers and helpers ([the cases](process-stop.md)), and a process may still work until `stop_timeout_ms` |
+| SIGTERM earlier | The delay is unknown in advance, so some tasks would complete early |
+| A timer instead of the next step | Not built. It would save up to 0.1 s, and bound nothing |
+
+So no order of signals keeps both the final state and the duration. `ProcessCompletionTest.processWorksNoLongerThanItsDuration` is expected to fail.

@@ -9,5 +9,4 @@ under which nothing started, and later rejected the saved state as one of an ear
 
 **Test.** `SavedStateTest.nodeThatStartsLateAfterARestartOfItsSiteKeepsItsState`.
 
-**Left.** From reading the code, another placement that never starts, such as one whose host is lost before the confirm, also raises the epoch. The state is then dropped with a `checkpoint_error`.
-Accepting it needs the epoch of the last start in the task record. Accepting any late state with more running time was rejected: it could replace the checkpoint of a later execution.
+Other placements that never start had the same effect, until [states got versions](bug-late-states-misjudged.md).

@@ -4,7 +4,16 @@ Found by a model that tested saved and relayed states on real processes. An orig
 
 **Cause.** A recovery does not wait for a fetch from a witness, and its new epoch invalidates the state. Only a late result counted as a lost state, and a relayed status had its blob removed before the check.
 
-**Fixed: the silence.** Any status of an earlier epoch whose state is over 10 s ahead of the stored one now sets the error. `OriginCopyTest.restartBeforeAThinWitnessHasDeliveredTheStateIsShownAsAnError` shows it.
+**Fix.** `StateFetches` lists the blobs that the origin is fetching from a witness or a previous host. `MovePlanner` delays a pending task's recovery while its blob is listed, and the origin
+drops a prepared winner instead of cutting over. The wait ends 3 s after the status was last repeated, or once no state of that host has arrived for 20 s. A state that comes later still sets the error.
 
-**Open: the loss.** No fix was attempted, for lack of time. `MovePlanner` would have to delay a pending task's recovery, for a bounded time, while `StatusRelay` fetches a newer state of its epoch.
-`OriginCopyTest.returningOriginWaitsForTheStatesOfAThinWitness` is expected to fail.
+A fixed timeout for each task was rejected: the last of many states needs as long as all before it. Waiting only for a state that is over 10 s ahead was too, since the relayed state is itself up to 6 s old.
+
+A second model showed the same with the host itself as the source: 18 of 24 pending guests restarted from nothing at the host that had their final states. Its first bid can precede its first status,
+so a host now declines the recovery of a task whose state it still keeps, and the origin releases that reservation only after the fetch.
+
+**Tests.** `OriginCopyTest.returningOriginWaitsForTheStatesOfAThinWitness`, and `witnessThatStopsDelivering...` for the bound. `LateStateTest.pendingTaskWaitsFor...` and `hostDoesNotRestartATask...`.
+
+**Cost.** A recovery takes as long as the transfer, or 20 s more if that stalls. A recovery at the task's previous host waits for one lease renewal.
+
+**Left.** The list is in the leader's memory. A new leader can restart a pending task in the second before the witness repeats its status; the loss then shows as an error.

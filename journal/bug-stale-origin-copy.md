@@ -19,6 +19,9 @@ A site with one voter also sent at a third of `checkpoint_rate_mbps`, since the 
 **What bandwidth cannot carry.** Those 60 tasks produce 108 Mbit/s, so no protocol keeps all of them within 10 s on 30. Admission cannot refuse them either, since a task does not declare its state's size.
 `CopyDelays` now gives each a `checkpoint_error` while its copy is more than 5 s behind what its host reports. The other 5 s are the interval between blobs and a renewal.
 
-**Tests.** `OriginCopyTest`.
+The bound holds for any protocol that sends whole states: a task's copy is within 10 s only if one of its states arrives in every 10 s. That is 54 MB for those 60 tasks, and the rate carries 37.5 MB.
+States are opaque, so compression or deltas help only some. Sending faster breaks the rate that the operator has set, and stopping the tasks ends their service.
+
+**Tests.** `OriginCopyTest`. Its `statesBeyondTheCheckpointRateLoseAtMostTenSeconds` is expected to fail.
 
 **Cost.** While an origin is silent, its hosts send its small states to up to three witnesses, and its large ones to one, which stores them.

@@ -10,6 +10,19 @@
 
 It costs this: a task with a large final state frees its capacity only once its site has stored the blob.
 
-**Limit.** If the node dies before its site has that blob, the new version starts from the last periodic checkpoint, as after any crash. A completion that is recovered from a node's disk has no large state, since the task could run again while the completion waited for its blob.
-
 **Test.** `UpdateCompletionTest.updateContinuesFromTheLargeFinalStateOfACompletion`, at the origin and at another site.
+
+## The other routes of a completion
+
+The first came from reading the code. A model that checked a record of requests under faults found the other two.
+
+| The completion came | Cause | Fix | Test in `UpdateCompletionTest` |
+|---|---|---|---|
+| From a node's disk | It was saved without a large state, so that it would not wait for a blob | The disk has the state. The leader records the completion at once, and the state once it is stored | `largeFinalStateOfACompletionSurvives...` |
+| Through a witness | The witness dropped its blob, and the origin did not wait for one | The witness fetches it, and the origin too if an update continues | `updateContinuesFromTheLargeFinalStateOfARelayedCompletion` |
+| Late, to a pending update | The origin recorded no state of an obsolete completion | It records that of any status that does not end the task | `pendingUpdateContinuesFromALateCompletion` |
+
+They cost a write of up to 1 MiB for a completion that is not acknowledged within 200 ms, and its copy to the witnesses of a silent origin.
+
+**What remains.** If the node dies before another has the final state, and stays down, that state exists nowhere else. The site cannot tell whether the node will return, and must restart the task within 4 s.
+The update continues from the last periodic checkpoint, with a `checkpoint_error` if there is one, and otherwise once the node returns. `updateContinuesFromTheFinalStateOfADeadNode` is expected to fail.

@@ -162,10 +162,9 @@ class SavedStateTest extends AbstractCheckpointTest {
         assertThat(city.getTask(ORIGIN, TASK).getCheckpointError()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 100})
-    void stopThatTheLeaseCutsShortIsShownAsAnError(int size) {
-        stateSize = size;
+    @Test
+    void stopThatTheLeaseCutsShortIsShownAsAnError() {
+        stateSize = 100;
         startCity(CityFixture.builder().addSite(createSiteWithOneWorker(ORIGIN, 1)));
         SimulatedNode worker = city.getNode(ORIGIN, WORKER);
         worker.getProcessModel().setStopNanos(Timing.fromMillis(8000));

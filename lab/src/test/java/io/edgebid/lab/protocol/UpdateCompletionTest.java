@@ -133,8 +133,8 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         stallPreparations(20_000);
         city.advanceMillis(3500);
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(true));
-        city.advanceMillis(1000);
-        assertThat(city.getSite(HOST).getCommitted().getAcceleratorSlots()).isPositive();
+        city.runUntil(() -> !city.listLedgerLines(HOST).isEmpty(), 5000);
+        assertThat(city.listExecutions(TASK).getFirst().hasCompleted()).isFalse();
 
         city.advanceMillis(15_000);
 

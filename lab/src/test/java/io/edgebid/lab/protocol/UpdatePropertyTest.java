@@ -53,6 +53,8 @@ class UpdatePropertyTest {
     /** Some PUTs have a short duration or a host, and preparations can fail. */
     private boolean extended;
 
+    private long preparationStallNanos;
+
     static LongStream generateSeeds() {
         return LongStream.rangeClosed(Long.getLong("update.firstSeed", 1), Long.getLong("update.seeds", 20));
     }
@@ -70,11 +72,23 @@ class UpdatePropertyTest {
         runSeed(seed);
     }
 
+    /** An old version then often completes while its update is owed. */
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void completionsDuringSlowPreparationsDropNoAcknowledgedSpec(long seed) {
+        extended = true;
+        preparationStallNanos = Timing.fromMillis(MAX_SHORT_DURATION_MS);
+        runSeed(seed);
+    }
+
     private void runSeed(long seed) {
         random = new SplittableRandom(seed);
         CityFixture.Builder builder = CityFixture.builder();
         SITES.forEach(site -> builder.addSite(site, 3, 4));
         city = builder.startCity();
+        city.getSimulation()
+                .listNodes()
+                .forEach(node -> node.getProcessModel().setPreparationStalls(() -> preparationStallNanos));
         StateRecorder states = new StateRecorder(city.getSimulation(), SimulatedStates.Sizer.FINAL_ONLY);
         if (Boolean.getBoolean("update.trace")) {
             city.printTrace();

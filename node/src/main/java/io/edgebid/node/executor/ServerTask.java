@@ -249,7 +249,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
         Model model = launch.model();
         if (requested == Stage.STOP) {
             if (!stopped && waitNanos >= MILLISECONDS.toNanos(context.stopTimeoutMs())) {
-                reports.recordStopTimeout(launch.getState(), context.stopTimeoutMs());
+                reports.recordStopTimeout(context.stopTimeoutMs());
                 requireNonNull(server).kill("within stop_timeout_ms, " + context.stopTimeoutMs());
             }
         } else if (ready) {

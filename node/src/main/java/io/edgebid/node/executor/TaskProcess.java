@@ -51,7 +51,7 @@ final class TaskProcess implements TaskExecutor.Execution, CommandProcess.Listen
         var _ = process.getHealth().getReadiness().thenRun(this::notifyWorker);
         process.start(this, cause -> {
             if (process.hasStopTimedOut()) {
-                reports.recordStopTimeout(launch.getState(), context.stopTimeoutMs());
+                reports.recordStopTimeout(context.stopTimeoutMs());
             }
             releaseResources.run();
             result = reports.describeEnd(cause);

@@ -70,9 +70,9 @@ final class TaskReports {
                 "");
     }
 
-    /** Notes that the execution could not report its last state. {@code initialState} is the one that it started from. */
-    void recordStopTimeout(ByteString initialState, int stopTimeoutMs) {
-        if (checkpointError.isEmpty() && !completed && !(state.isEmpty() && initialState.isEmpty())) {
+    /** Notes that the execution could not report its last state. That may have been its first. */
+    void recordStopTimeout(int stopTimeoutMs) {
+        if (checkpointError.isEmpty() && !completed) {
             checkpointError =
                     "the process was killed at stop_timeout_ms, %d, so any work after its last checkpoint is lost"
                             .formatted(stopTimeoutMs);

@@ -1,7 +1,9 @@
 package io.edgebid.node.executor;
 
 import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.node.executor.ProcessWorker.Task;
 import io.edgebid.testing.Prerequisites;
@@ -90,6 +92,24 @@ class ProcessStopTest {
             withExceptions = AssertionError.class)
     void processThatOutlastsItsStopTimeoutKeepsItsFinalState() throws Exception {
         assertFinalCheckpoints(Map.of("stop_timeout_ms", 100), Map.of("slow", "exec sh task.sh 600"));
+    }
+
+    @Test
+    void killDuringAStopShowsAnErrorEvenWithoutAnEarlierCheckpoint() throws Exception {
+        Map<String, String> scripts = Map.of("slow", "trap '' TERM; echo edgebid:ready; sleep 600");
+        try (ProcessWorker worker = startWorker(Map.of("stop_timeout_ms", 100), scripts)) {
+            assertThat(stopTask(worker.startTask("slow")).getCheckpointError()).contains("killed at stop_timeout_ms");
+        }
+        try (ProcessWorker worker = startWorker(Map.of("stop_timeout_ms", 60_000), scripts)) {
+            Task task = worker.startTask(ProcessWorker.createAssignment("slow", "", 3_600_000), Timing.SITE_LEASE);
+            assertThat(stopTask(task).getCheckpointError()).contains("lease ended before it had stopped");
+        }
+    }
+
+    private static ExecutionStatus stopTask(Task task) throws InterruptedException {
+        task.waitUntilReady();
+        task.stop();
+        return task.waitUntilEnded();
     }
 
     private void assertFinalCheckpoints(Map<String, ?> settings, Map<String, String> scripts) throws Exception {
