@@ -23,3 +23,6 @@ bubblewrap's `--size` needs version 0.7, which Ubuntu 22.04 and Jetson lack, and
 ## Cost
 
 Four more programs run at each start. A task that writes more than its `memory_mib` (a server: `weights_mib`; at least 64 MiB) gets "No space left on device", and needs a higher value or a shared path.
+
+**A regression, found by a model that tested the fix from outside.** A server with `weights_mib: 0` got 64 MiB, whatever its tasks declared. Its tasks' memory
+now counts. `ModelServerTest.privateDirectoriesOfAServerWithoutWeightsHoldItsTasksMemory` fails without that.

@@ -32,3 +32,7 @@ With 300, a listing of the tasks still timed out on 4 cores in each of my runs w
 ## Cost
 
 On a saturated host without the unit, a task gets a ninth of another program's share. With hundreds of stops at once, each end is noticed up to 10% later.
+
+**A regression, found by a model that tested the fix from outside.** Each 8 KiB of a checkpoint waited for a turn of every task that printed short lines.
+Beside 100 of them, a final state of 1 MB took over 10 s, and its task was killed. The rest of a long line now has a lock of its own.
+`ProcessOutputTest.restOfALargeCheckpointDoesNotWaitForAnotherTasksLog` fails without that.

@@ -24,3 +24,6 @@ My first version lost half-closed requests, since Netty closes such a channel wh
 ## Cost
 
 A burst of new connections gets half of a thread. A flood delays new connections from its own address.
+
+**A regression, found by a model that tested the fix from outside.** A pause of the process within a handshake counted as its work, so new connections waited
+as long again. The wait is now at most 50 ms. `HandshakeFloodTest.pauseWithinAStepDoesNotDelayTheNextOne` fails without that.

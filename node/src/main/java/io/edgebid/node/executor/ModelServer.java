@@ -1,7 +1,5 @@
 package io.edgebid.node.executor;
 
-import static java.util.Objects.requireNonNull;
-
 import io.edgebid.api.json.Json;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.node.config.Placeholders;
@@ -32,14 +30,14 @@ final class ModelServer implements CommandProcess.Listener {
     /** Why the node killed a server that had not failed by itself, or empty. */
     private volatile String killReason = "";
 
-    ModelServer(ProcessContext context, ModelStore.Key key, Model model, Placeholders values) {
+    /** {@code memoryMib} limits its private directories. */
+    ModelServer(ProcessContext context, ModelStore.Key key, Model model, long memoryMib, Placeholders values) {
         this.context = context;
         this.name = "server of %s on machine %d%s"
                 .formatted(key.model(), key.machine(), key.device().isEmpty() ? "" : ", device " + key.device());
         this.secrets = context.createSecrets(model);
         this.output = new ProcessOutput(secrets, line -> ProcessOutput.writeLog(name, line));
-        this.process = new CommandProcess(
-                context, model, requireNonNull(model.server()).weightsMib(), values, output);
+        this.process = new CommandProcess(context, model, memoryMib, values, output);
     }
 
     /**

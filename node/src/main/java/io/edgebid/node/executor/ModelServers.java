@@ -219,7 +219,12 @@ final class ModelServers implements ModelStore {
                 key,
                 limits.maxTasks(),
                 requireNonNull(estimateCost(spec)),
-                new ModelServer(context, key, model, values),
+                new ModelServer(
+                        context,
+                        key,
+                        model,
+                        limits.weightsMib() + (long) limits.maxTasks() * spec.getMemoryMib(),
+                        values),
                 port,
                 nowNanos);
         instances.put(key, instance);

@@ -30,6 +30,9 @@ final class ProcessOutput {
      */
     private static final Lock PARSER_LOCK = new ReentrantLock(/* fair= */ true);
 
+    /** The same for the rest of a long line. A large checkpoint would otherwise wait for other tasks' logs 128 times. */
+    private static final Lock LONG_LINE_LOCK = new ReentrantLock(/* fair= */ true);
+
     private final SecretReferences secrets;
     private final Consumer<String> log;
     /** The latest lines, if they were omitted. They often say why a process exits. */
@@ -98,7 +101,8 @@ final class ProcessOutput {
         byte[] buffer = new byte[MAX_LINE_BYTES];
         try (stream) {
             for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
-                PARSER_LOCK.lock();
+                Lock lock = line.size() < MAX_LINE_BYTES ? PARSER_LOCK : LONG_LINE_LOCK;
+                lock.lock();
                 try {
                     for (int start = 0, end = 0; start < length; start = ++end) {
                         while (end < length && buffer[end] != '\n') {
@@ -111,7 +115,7 @@ final class ProcessOutput {
                         }
                     }
                 } finally {
-                    PARSER_LOCK.unlock();
+                    lock.unlock();
                 }
             }
         } catch (IOException e) {

@@ -24,6 +24,9 @@ import java.util.function.BooleanSupplier;
  * delays no other.
  */
 public final class HandshakePacer {
+    /** A longer step has included a pause of the process. */
+    private static final long MAX_DELAY_NANOS = 50_000_000;
+
     private final SequencedMap<InetAddress, SequencedSet<InputGate>> gatesBySource = new LinkedHashMap<>();
     private long nextStepNanos = System.nanoTime();
     private boolean stepScheduled;
@@ -73,7 +76,8 @@ public final class HandshakePacer {
         }
         long startNanos = System.nanoTime();
         gate.forwardInput();
-        nextStepNanos = 2 * System.nanoTime() - startNanos;
+        long endNanos = System.nanoTime();
+        nextStepNanos = endNanos + Math.min(endNanos - startNanos, MAX_DELAY_NANOS);
         scheduleStep(loop);
     }
 

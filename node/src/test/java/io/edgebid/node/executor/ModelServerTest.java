@@ -64,6 +64,22 @@ class ModelServerTest extends ModelServerFixture {
     }
 
     @Test
+    void privateDirectoriesOfAServerWithoutWeightsHoldItsTasksMemory() throws Exception {
+        model.put("server", Map.of("max_tasks", 3, "weights_mib", 0));
+        model.put(
+                "command",
+                ProcessWorker.createShellCommand(
+                        "head -c 100M /dev/zero > /dev/shm/data; wc -c < /dev/shm/data > size; exec python3 server.py"));
+        startWorker();
+        Assignment.Builder assignment = createAssignment("", "");
+        assignment.getSpecBuilder().setMemoryMib(128);
+
+        worker.startTask(assignment).waitUntilReady();
+
+        assertThat(readLines("size")).containsExactly(Integer.toString(100 << 20));
+    }
+
+    @Test
     void runsTheServerOfTheManual() throws Exception {
         String manual = Files.readString(Path.of("../docs/model-servers.md"));
         Files.writeString(getFile("server.py"), manual.replaceFirst("(?s).*```python\n(.*?)```.*", "$1"));

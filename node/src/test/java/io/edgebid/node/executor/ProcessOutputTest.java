@@ -2,14 +2,19 @@ package io.edgebid.node.executor;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor.Progress;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -86,6 +91,37 @@ class ProcessOutputTest {
 
     private void readReports(String text) {
         output.readLines(ByteString.copyFromUtf8(text).newInput(), reports::handleReport);
+    }
+
+    @Test
+    void restOfALargeCheckpointDoesNotWaitForAnotherTasksLog() throws Exception {
+        CompletableFuture<Boolean> logging = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        ProcessOutput noisy = new ProcessOutput(new SecretReferences(null), _ -> {
+            logging.complete(true);
+            released.join();
+        });
+        String half = "x".repeat(500_000);
+        PipedOutputStream writer = new PipedOutputStream();
+        PipedInputStream stream = new PipedInputStream(writer, 65_536);
+        Thread.ofPlatform().start(() -> output.readLines(stream, reports::handleReport));
+        try (writer) {
+            writer.write(("edgebid:checkpoint " + half).getBytes(ISO_8859_1));
+            Thread.ofPlatform()
+                    .start(() ->
+                            noisy.readLines(ByteString.copyFromUtf8("line\n").newInput(), null));
+            logging.join();
+
+            assertTimeoutPreemptively(Duration.ofSeconds(30), () -> {
+                writer.write((half + "\n").getBytes(ISO_8859_1));
+                writer.flush();
+                while (getProgress().state().size() != 2 * half.length()) {
+                    Thread.sleep(10);
+                }
+            });
+        } finally {
+            released.complete(true);
+        }
     }
 
     @Test

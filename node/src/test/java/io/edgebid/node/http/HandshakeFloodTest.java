@@ -3,6 +3,7 @@ package io.edgebid.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.node.config.TokenFile;
+import io.edgebid.node.transport.HandshakePacer;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +18,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
@@ -81,6 +84,32 @@ class HandshakeFloodTest {
         } finally {
             for (Socket socket : sockets) {
                 socket.close();
+            }
+        }
+    }
+
+    @Test
+    void pauseWithinAStepDoesNotDelayTheNextOne() throws Exception {
+        HandshakePacer pacer = new HandshakePacer();
+        BlockingQueue<Long> endTimesNanos = new LinkedBlockingQueue<>();
+        long pauseNanos = TimeUnit.SECONDS.toNanos(2);
+        AtomicLong nextPauseNanos = new AtomicLong(pauseNanos);
+        try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace)) {
+            Channel listener = loop.bindListener(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    channel -> pacer.paceHandshake(channel, () -> {
+                        LockSupport.parkNanos(nextPauseNanos.getAndSet(0));
+                        return endTimesNanos.add(System.nanoTime());
+                    }));
+            listener.config().setAutoRead(true);
+            InetSocketAddress address = (InetSocketAddress) listener.localAddress();
+            try (Socket first = new Socket(address.getAddress(), address.getPort());
+                    Socket second = new Socket(address.getAddress(), address.getPort())) {
+                first.getOutputStream().write(22);
+                long resumeNanos = endTimesNanos.take();
+                second.getOutputStream().write(22);
+
+                assertThat(endTimesNanos.take() - resumeNanos).isLessThan(pauseNanos * 9 / 10);
             }
         }
     }
