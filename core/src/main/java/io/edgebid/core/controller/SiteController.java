@@ -133,6 +133,15 @@ public final class SiteController {
                 && peer.getEchoTerm() <= context.getLedger().getTerm();
     }
 
+    /** Returns whether {@code site} has stopped hearing this leader, although none of its own envelopes was lost, as in a cut. */
+    public boolean isOneWay(String site) {
+        if (!isUnanswered(site) || context.isAwaitingPeers()) {
+            return false;
+        }
+        Peer peer = components.peers.getPeer(site);
+        return peer.getEchoTerm() == context.getLedger().getTerm() && !peer.isLossy(context.getNowNanos());
+    }
+
     public void handleBlobReport(int node, BlobReport report, long nowNanos) {
         advanceTime(nowNanos);
         runWhenWorkersKnown(() -> {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that keeps its quorum but loses other links hands over before a lease ends, and only then. */
 class HalfConnectedLeaderTest extends AbstractProtocolTest {
@@ -58,12 +57,11 @@ class HalfConnectedLeaderTest extends AbstractProtocolTest {
         assertRunningAt(TASK, HOST);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a leader that still hears other sites does not notice that they cannot hear it",
-            withExceptions = AssertionError.class)
-    void guestsSurviveAOneWayLossOfTheLeadersUplink() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 800, 1200, 1600})
+    void guestsSurviveAOneWayLossOfTheLeadersUplink(int delayMillis) {
         NodeId leader = startHost().getId();
+        city.advanceMillis(delayMillis);
 
         CityFixture.FrameCapture cut =
                 city.interceptFrames(sent -> !sent.isLocal() && sent.sender().equals(leader));

@@ -209,11 +209,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             log.recordLoad();
         }
         switch (frame.getBodyCase()) {
-            case ENVELOPE -> {
-                uplink.recordDirectEnvelope();
-                deliverIfLeading(controller ->
-                        controller.handleEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos, nowNanos));
-            }
+            case ENVELOPE ->
+                deliverIfLeading(controller -> {
+                    controller.handleEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos, nowNanos);
+                    if (!controller.isOneWay(sender.site())) {
+                        uplink.recordDirectEnvelope();
+                    }
+                });
             case RELAYED ->
                 deliverIfLeading(controller -> {
                     String site = frame.getRelayed().getSite();

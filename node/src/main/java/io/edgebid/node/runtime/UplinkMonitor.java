@@ -19,7 +19,7 @@ final class UplinkMonitor {
         this.onCutOff = onCutOff;
     }
 
-    /** Also called at the start of a term, when other sites still address the previous leader. */
+    /** Notes an envelope from a site that hears this leader. Also called at the start of a term, when other sites still address the previous leader. */
     void recordDirectEnvelope() {
         directNanos = loop.nanoTime();
     }
