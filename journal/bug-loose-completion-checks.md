@@ -9,3 +9,6 @@ The tests of updates excused every `run_after_completion`, since the checker kno
 the completion preceded the answer and a fault was in between. `Reruns` compares the specs of executions for the tests of updates.
 
 **Tests.** `DurabilityCheckTest.taskThatCrashesJustBefore...` and `SingleOwnerCheckTest.excusesRerunAfterACrashDuringTheExit...`. With an origin that restarts completed tasks, 12 of `UpdatePropertyTest`'s 20 extended seeds fail.
+
+That mode passed without [the fix that it was written for](bug-completion-ends-updated-task.md), since its preparations are short and it reads only each task's last version.
+`completionsDuringSlowPreparationsDropNoAcknowledgedSpec` stalls them and samples the statuses. It fails for 4 of 20 seeds without the early cutover and the continuation after a completion, and for none with the cutover alone.

@@ -48,6 +48,8 @@ class UpdatePropertyTest {
     private final List<Fault> faults = new ArrayList<>();
     private final List<Double> repairTimesMillis = new ArrayList<>();
 
+    private final List<TaskView> sampledTasks = new ArrayList<>();
+
     private CityFixture city;
     private SplittableRandom random;
     /** Some PUTs have a short duration or a host, and preparations can fail. */
@@ -79,6 +81,12 @@ class UpdatePropertyTest {
         extended = true;
         preparationStallNanos = Timing.fromMillis(MAX_SHORT_DURATION_MS);
         runSeed(seed);
+
+        // A later PUT would hide a version that has ended early.
+        assertThat(sampledTasks)
+                .isNotEmpty()
+                .filteredOn(task -> task.getState() == TaskState.TASK_STATE_COMPLETED)
+                .allMatch(task -> task.getSpec().getDurationMs() < MAX_SHORT_DURATION_MS);
     }
 
     private void runSeed(long seed) {
@@ -95,6 +103,9 @@ class UpdatePropertyTest {
         }
 
         for (int step = 0; step < 80; step++) {
+            if (preparationStallNanos > 0) {
+                TASK_IDS.forEach(this::sampleTask);
+            }
             runStep(step);
             city.advanceMillis(Math.pow(2000, random.nextDouble()));
         }
@@ -212,6 +223,11 @@ class UpdatePropertyTest {
                                 sizes.removeIf(size -> (size == memoryMib) != placed);
                             }
                         }));
+    }
+
+    private void sampleTask(String id) {
+        var _ = city.startRequest(ORIGIN, ClientRequest.newBuilder().setGetTaskId(id))
+                .thenAccept(reply -> sampledTasks.add(reply.getTask()));
     }
 
     private void sendRequest(ClientRequest.Builder request) {
