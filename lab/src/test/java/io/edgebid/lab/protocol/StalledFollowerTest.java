@@ -64,14 +64,16 @@ class StalledFollowerTest extends AbstractCheckpointTest {
         city.runUntil(() -> city.listRunningSites("earlier-0").equals(List.of(ORIGIN)), 4000);
     }
 
-    @Test
-    void forcedRecoveryWorksAfterACrashBesideAStalledDisk() {
+    /** The slow voter takes part in an election every few seconds. */
+    @ParameterizedTest
+    @CsvSource({"600000, 10", "1500, 10", "1500, 11", "1500, 12", "1500, 13", "1500, 14", "1500, 15", "1500, 16"})
+    void forcedRecoveryWorksAfterACrashBesideAFailingDisk(int syncDelayMs, int orderDelayS) {
         city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
         SimulatedNode failing = findFollower();
         SimulatedNode crashed = findOtherFollower(failing);
-        startFailing(failing, 600_000);
+        startFailing(failing, syncDelayMs);
         crashed.restart(DiskState.INTACT);
-        city.advanceMillis(10_000);
+        city.advanceMillis(orderDelayS * 1000);
         assertThat(crashed.getStatus().ready()).isFalse();
 
         CompletableFuture<RecoveryResult> result = new CompletableFuture<>();

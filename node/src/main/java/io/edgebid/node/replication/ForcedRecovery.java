@@ -2,6 +2,7 @@ package io.edgebid.node.replication;
 
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.PeerStatus;
+import io.edgebid.node.proto.PeerStatusOrBuilder;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import java.util.function.Consumer;
@@ -53,12 +54,16 @@ final class ForcedRecovery {
     }
 
     private boolean hasOldLeader() {
-        RaftMember member = local.getMember();
-        return (member != null && member.hasLeader() && member.getGroup().equals(oldGroup))
+        return showsOldLeader(local.describeStatus())
                 || peers.listPeers().stream()
-                        .anyMatch(peer -> peer.receivedNanos() >= lastPollNanos
-                                && peer.status().getHasLeader()
-                                && peer.status().getGroup().equals(oldGroup));
+                        .anyMatch(peer -> peer.receivedNanos() >= lastPollNanos && showsOldLeader(peer.status()));
+    }
+
+    /** A voter with a failing disk can elect a leader that never commits. */
+    private boolean showsOldLeader(PeerStatusOrBuilder status) {
+        return status.getHasLeader()
+                && !status.getTermUncommitted()
+                && status.getGroup().equals(oldGroup);
     }
 
     private void sendRequests(PeerStatus.Request request) {

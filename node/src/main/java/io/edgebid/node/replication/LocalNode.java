@@ -283,7 +283,9 @@ final class LocalNode {
         if (stoppedVoter != null) {
             status.setStoppedVoter(stoppedVoter).setFinalPosition(finalPosition);
         }
-        return member == null ? status : status.setGroup(member.getGroup());
+        return member == null
+                ? status
+                : status.setGroup(member.getGroup()).setTermUncommitted(!member.hasCommittedTerm());
     }
 
     /** A log that has changed since it was marked came from a leader, or has founded a group. */

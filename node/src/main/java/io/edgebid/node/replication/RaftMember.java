@@ -13,8 +13,10 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -362,6 +364,13 @@ final class RaftMember {
 
     boolean hasLeader() {
         return isRaftLeader() || !node.isLeaderHeartbeatTimeoutElapsed();
+    }
+
+    boolean hasCommittedTerm() {
+        RaftLog log = getState().log();
+        long index = getState().commitIndex();
+        BaseLogEntry entry = log.containsLogEntry(index) ? log.getLogEntry(index) : log.snapshotEntry();
+        return entry.getTerm() == getState().term();
     }
 
     boolean hasLearner() {
