@@ -17,7 +17,7 @@ That also covers the `secret_directory` of a model that is added while tasks run
 
 ## Test
 
-`ProcessIsolationTest.taskEndsWhenASecretDirectoryIsLinkedIntoItsSharedPath`. See also [the replaced directory](bug-replaced-secret-directory.md).
+`ProcessIsolationTest.secretDirectoryStaysHiddenWhenItsLinkIsReplaced`, which also checks that a covered directory restarts nothing. See also [the replaced directory](bug-replaced-secret-directory.md).
 
 ## Cost
 

@@ -18,6 +18,11 @@ That is the whole message of the exception for bytes that are not UTF-8.
 
 `DataDirectoryTest.namesACorruptFile`.
 
+## The files that seemed not to stop a node
+
+I corrupted one byte of each file on real processes. `log` and `group` stop the node with their names, but only after its warm-up, which took 11 to 12 s on busy cores.
+`addresses` is a cache and is ignored. The content of `stamp`, to which `stamp-link` leads, is random and never read.
+
 ## Cost
 
 None.

@@ -33,16 +33,12 @@ final class MountPlan {
 
     private final PrivatePaths privatePaths;
     private final Set<Path> hiddenDirectories;
-    /** Those of them that are, or were, a model's secret_directory. */
-    private final Set<Path> secretDirectories;
-
     /** Sorts each path before those below it. */
     private final NavigableMap<Path, Kind> kindsByPath = new TreeMap<>();
 
     private final Map<Path, Path> targetsByLink = new HashMap<>();
 
-    MountPlan(PrivatePaths privatePaths, Set<Path> secretDirectories) throws IOException {
-        this.secretDirectories = secretDirectories;
+    MountPlan(PrivatePaths privatePaths) throws IOException {
         this.privatePaths = privatePaths;
         this.hiddenDirectories = privatePaths.listDirectories();
     }
@@ -88,7 +84,7 @@ final class MountPlan {
             options.addAll(
                     switch (findKind(path)) {
                         case READ_ONLY -> List.of("--ro-bind-try", name, name);
-                        case WRITABLE -> List.of("--dev-bind-try", name, name);
+                        case WRITABLE -> List.of("--dev-bind", name, name);
                         case PRIVATE -> List.of("--bind", storage.addDirectory(), name);
                         case SKELETON -> List.of("--tmpfs", name);
                         case LINK -> List.of("--symlink", String.valueOf(targetsByLink.get(path)), name);
@@ -126,12 +122,10 @@ final class MountPlan {
 
     /**
      * A mount over a hidden directory would follow it when it is renamed, and uncover its replacement. So the way to it
-     * is rebuilt from the other entries. A writable path that has only the node's own directories stays the
-     * host's, to take new files: a local cluster often lies in the working directory, and is not replaced while it runs.
+     * is rebuilt from the other entries. Only a writable path itself must stay the host's directory, to take new files.
      */
     private void excludeHiddenDirectories(Path path, Kind kind) throws IOException {
-        if (kind == Kind.READ_ONLY
-                || secretDirectories.stream().anyMatch(secret -> secret.startsWith(path) && isBind(findKind(secret)))) {
+        if (kind == Kind.READ_ONLY) {
             addSkeleton(path, kind);
             return;
         }

@@ -47,9 +47,6 @@ final class TaskFileSystem implements AutoCloseable {
     private final Path configDirectory;
     private final List<Path> nodePaths;
     private final PrivatePaths privatePaths = new PrivatePaths();
-    /** Those of them that are a model's secret_directory. */
-    private final PrivatePaths secretPaths = new PrivatePaths();
-
     private final @Nullable OwnerMapper ownerMapper = TaskUser.isSeparate() ? new OwnerMapper() : null;
     private final List<Path> writablePaths = new ArrayList<>();
     /** Where a task starts and its relative paths begin, unless that is its /tmp. */
@@ -75,7 +72,7 @@ final class TaskFileSystem implements AutoCloseable {
         new TaskFileSystem(config, configDirectory, nodePaths).close();
         for (Model model : config.models().values()) {
             if (model.secretDirectory() != null) {
-                addSecretDirectory(resolvePath(model.secretDirectory()));
+                privatePaths.addPath(resolvePath(model.secretDirectory()));
             }
         }
     }
@@ -87,7 +84,7 @@ final class TaskFileSystem implements AutoCloseable {
                 Path directory = resolvePath(model.secretDirectory());
                 boolean valid = Files.isDirectory(directory) && !nodeDirectories.contains(directory.toRealPath());
                 checkSetting(valid, "secret_directory must be a directory without the node's own files", directory);
-                addSecretDirectory(directory);
+                privatePaths.addPath(directory);
             }
         }
         if (config.workingDirectory() != null && !ROOT.equals(baseDirectory)) {
@@ -108,11 +105,6 @@ final class TaskFileSystem implements AutoCloseable {
         }
     }
 
-    private void addSecretDirectory(Path directory) {
-        secretPaths.addPath(directory);
-        privatePaths.addPath(directory);
-    }
-
     Path resolvePath(String path) {
         return configDirectory.resolve(path).normalize();
     }
@@ -128,7 +120,7 @@ final class TaskFileSystem implements AutoCloseable {
     Process startProcess(long creatorPid, List<String> command, Map<String, String> modelEnvironment, long memoryMib)
             throws IOException, InterruptedException {
         Map<String, String> environment = addSearchPath(modelEnvironment);
-        MountPlan plan = new MountPlan(privatePaths, secretPaths.listDirectories());
+        MountPlan plan = new MountPlan(privatePaths);
         SortedSet<Path> ownedPaths = addWritablePaths(plan);
         // A task can replace whatever lies in a writable path, and links in /proc lead to the node's own files.
         List<Path> untrusted =
@@ -168,7 +160,6 @@ final class TaskFileSystem implements AutoCloseable {
 
     @Override
     public void close() {
-        secretPaths.close();
         privatePaths.close();
     }
 

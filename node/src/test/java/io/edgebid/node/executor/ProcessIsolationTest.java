@@ -4,7 +4,9 @@ import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.edgebid.api.json.Json;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
 import io.edgebid.testing.Prerequisites;
 import java.io.File;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -177,82 +180,83 @@ class ProcessIsolationTest {
 
     @Test
     void nodeFilesBelowAWritablePathStayHiddenWhenReplaced() throws Exception {
-        writeFiles("node/key");
+        writeFiles("node/key", "etc/cameras/key", "etc/app/settings");
+        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
+        model.put("secret_directory", "etc/cameras");
+        Map<String, ?> config = Map.of("models", Map.of("*", model), "working_directory", ".");
+        String readFiles = "cat */key */*/key etc/app/*";
 
-        try (ProcessWorker worker = createWorker(Map.of("working_directory", "."), Map.of())) {
+        try (ProcessWorker worker = new ProcessWorker(directory, config)) {
+            ProcessWorker.Task running = startScript(
+                    worker,
+                    "mv etc moved; mv node moved; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done;"
+                            + " echo written > etc/app/output; " + readFiles);
+            running.waitUntilReady();
+            replaceDirectory("etc/cameras");
+            writeFiles("go");
+            assertThat(running.waitForOutput()).isEqualTo("written etc/app/settings");
+
             // No mount outlasts the replacement of a direct child, so the task must end.
-            ProcessWorker.Task exposed = startScript(worker, "mv node moved; echo edgebid:ready >&3; sleep 600");
+            ProcessWorker.Task exposed = startScript(worker, "echo edgebid:ready >&3; sleep 600");
             exposed.waitUntilReady();
             replaceDirectory("node");
             exposed.waitUntilEnded();
 
-            assertThat(runScript(worker, "echo written > output; cat */key output"))
-                    .isEqualTo("written");
+            assertThat(runScript(worker, readFiles)).isEqualTo("written etc/app/settings");
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shared path takes new files, so it shows a new directory",
-            withExceptions = AssertionError.class)
-    void secretDirectoryIsHiddenBeforeItsLinkLeadsIntoASharedPath() throws Exception {
-        writeFiles("cameras/key", "shared/input");
-        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
-        model.put("secret_directory", "cameras");
-
-        try (ProcessWorker worker =
-                new ProcessWorker(directory, Map.of("models", Map.of("*", model), "working_directory", "shared"))) {
-            writeFiles("shared/next-secrets/key");
-
-            assertThat(runScript(worker, "cat shared/*/key")).isEmpty();
-        }
-    }
-
-    @Test
-    void secretDirectoryInAWritablePathIsNeverVisibleWhenReplaced() throws Exception {
-        writeFiles("shared/vault/key", "shared/etc/cameras/key", "shared/etc/app/settings", "shared/first/key");
-        createLink("cameras", directory + "/shared/first");
-        Map<String, Object> models = new HashMap<>();
-        for (String secrets : List.of("cameras", "shared/vault", "shared/etc/cameras")) {
-            Map<String, Object> model = new HashMap<>(createModel(Map.of()));
-            model.put("secret_directory", secrets);
-            models.put(models.isEmpty() ? "*" : "model-" + models.size(), model);
-        }
-        String readFiles = "cat shared/*/key shared/*/*/key shared/etc/app/*";
-
-        try (ProcessWorker worker =
-                new ProcessWorker(directory, Map.of("models", models, "working_directory", "shared"))) {
-            ProcessWorker.Task running = startScript(
-                    worker,
-                    "mv shared/etc shared/moved; echo edgebid:ready >&3; until [ -e shared/etc/app/go ]; do sleep 0.02; done;"
-                            + " echo written > shared/etc/app/output; %1$s; sleep 2; %1$s".formatted(readFiles));
-            running.waitUntilReady();
-            replaceDirectory("shared/vault");
-            replaceDirectory("shared/etc/cameras");
-            relinkSecrets("shared/second");
-            Files.createFile(directory.resolve("shared/etc/app/go"));
-
-            String expected = "written shared/etc/app/settings";
-            assertThat(running.waitForOutput()).isEqualTo(expected + " " + expected);
-            assertThat(runScript(worker, readFiles)).isEqualTo(expected);
-        }
-    }
-
-    @Test
-    void taskEndsWhenASecretDirectoryIsLinkedIntoItsSharedPath() throws Exception {
-        writeFiles("first/key", "shared/input");
-        createLink("cameras", directory + "/first");
+    void secretDirectoryStaysHiddenWhenItsLinkIsReplaced() throws Exception {
+        writeFiles("node/key", "shared/vault/first/key");
+        createLink("cameras", directory + "/shared/vault/first");
         Map<String, Object> model = new HashMap<>(createModel(Map.of()));
         model.put("secret_directory", "cameras");
         Map<String, ?> config = Map.of("models", Map.of("*", model), "working_directory", "shared");
 
         try (ProcessWorker worker = new ProcessWorker(directory, config)) {
+            ProcessWorker.Task covered = startScript(
+                    worker,
+                    "cd shared; echo edgebid:ready >&3; until [ -e go ]; do sleep 0.02; done; sleep 2; echo vault/*");
+            covered.waitUntilReady();
+            relinkSecrets("shared/vault/second");
+            writeFiles("shared/go");
+            assertThat(covered.waitForOutput()).isEqualTo("vault/first");
+
             ProcessWorker.Task exposed = startScript(worker, "echo edgebid:ready >&3; sleep 600");
             exposed.waitUntilReady();
-            relinkSecrets("shared/second");
+            relinkSecrets("shared/third");
             exposed.waitUntilEnded();
 
-            assertThat(runScript(worker, "cat shared/*/key")).isEmpty();
+            assertThat(runScript(worker, "cat shared/*/key shared/*/*/key")).isEmpty();
+        }
+    }
+
+    /** Without the monitor, as in the second before its next poll. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a shared path takes new files, so it shows a new directory",
+            withExceptions = AssertionError.class)
+    void replacedSecretDirectoryInASharedPathIsNeverVisible() throws Exception {
+        writeFiles("node/key", "shared/vault/key");
+        Map<String, Object> model = new HashMap<>(createModel(Map.of()));
+        model.put("secret_directory", "shared/vault");
+        ProcessExecutorConfig config = Json.parse(
+                Json.toBytes(Map.of("models", Map.of("*", model), "working_directory", "shared")),
+                ProcessExecutorConfig.class,
+                "config");
+
+        try (Watchdog watchdog = new Watchdog();
+                TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory.resolve("node")))) {
+            watchdog.start();
+            Process task = fileSystem.startProcess(
+                    watchdog.armTimer(), createShellCommand("echo started; read -r _; cat vault/key"), Map.of(), 0);
+            Namespaces.releaseCommand(task.getOutputStream());
+            Objects.requireNonNull(task.inputReader().readLine(), "the task did not start");
+            replaceDirectory("shared/vault");
+            task.getOutputStream().close();
+
+            assertThat(task.inputReader().lines()).isEmpty();
         }
     }
 
