@@ -31,6 +31,7 @@ Every such start founds a new group of voters, so the first leader of each group
 What failed:
 
 - An echo of the current term counted as a reply. The lost entries had had the same term, so a host that had not yet heard the new group ended the wait. Only a probe reply counts.
+- Only the first leader waited for the replies, so a failover skipped the wait, as another model noticed. Every leader now waits until one has become ready.
 - The new term began above the one that the peer named. The frame fuzzer overflowed the ids with that. It now comes from the wall clock alone, and a group reconciles at most once.
 - On paper: letting a restarted witness renew a lease that the host still holds. The other witnesses may have kept that lease alive, and revoke it later, while the origin counts the forgotten revocation.
 

@@ -27,8 +27,11 @@ final class RollbackDetector {
     private final Set<String> repliedSites = new HashSet<>();
     private boolean detected;
 
-    /** {@code restarted} means that this node's process has heard no earlier leader. */
-    RollbackDetector(LeaderContext context, boolean restarted, LongSupplier unixMillisClock) {
+    /**
+     * @param restarted this node's process has heard no earlier leader
+     * @param peersMeasured an earlier leader has become ready, for which it has waited for the other sites at least as long
+     */
+    RollbackDetector(LeaderContext context, boolean restarted, boolean peersMeasured, LongSupplier unixMillisClock) {
         this.context = context;
         this.ledger = context.getLedger();
         this.unixMillisClock = unixMillisClock;
@@ -37,7 +40,7 @@ final class RollbackDetector {
             long minimumEpoch = GroupEpochs.computeRestartEpoch(ledger.getMinimumTerm(), unixMillisClock.getAsLong());
             context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(minimumEpoch));
         }
-        context.setAwaitingPeers(restarted && !haveAllReplied());
+        context.setAwaitingPeers(!peersMeasured && !haveAllReplied());
     }
 
     /** Must follow each raise of the ledger format, and the start of the term. */

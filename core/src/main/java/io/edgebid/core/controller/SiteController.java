@@ -74,7 +74,8 @@ public final class SiteController {
         this.context = context;
         this.quorum = quorum;
         this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
-        this.rollbackDetector = new RollbackDetector(context, leaderContactNanos == Timing.NEVER, unixMillisClock);
+        this.rollbackDetector = new RollbackDetector(
+                context, leaderContactNanos == Timing.NEVER, inherited.getReady(), unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);

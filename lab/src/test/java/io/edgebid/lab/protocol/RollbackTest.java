@@ -45,8 +45,9 @@ class RollbackTest extends AbstractRepairTest {
     }
 
     /** An orderly stop releases the worker leases, so the restarted origin need not wait for them. */
-    @Test
-    void originWaitsForItsPeersBeforeItStartsATask() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void originWaitsForItsPeersBeforeItStartsATask(boolean leaderFails) {
         startCity(WITNESS);
         city.submitTask(ORIGIN, createTask(TASK));
         city.partitionSites(ORIGIN);
@@ -61,7 +62,11 @@ class RollbackTest extends AbstractRepairTest {
         city.partitionSites(ORIGIN);
 
         restartSite(ORIGIN, DiskState.STALE);
-        city.advanceMillis(2000);
+        city.advanceMillis(500);
+        if (leaderFails) {
+            city.getLeader(ORIGIN).restart(DiskState.INTACT);
+        }
+        city.advanceMillis(1500);
         city.healCuts();
         city.advanceMillis(15_000);
 
