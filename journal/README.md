@@ -95,33 +95,52 @@ One file for each key decision: the problem, the options with their numbers, and
 One file for each: who found it, how it showed, its cause, the fix and its test. [Some limits remain](open-limits.md).
 
 - [An absent origin kept a bidder full and idle](bug-absent-origin-keeps-capacity.md)
+- [Two alerts could miss their violation](bug-alerts-miss-violations.md)
 - [An undecodable id addressed another task](bug-altered-task-ids.md)
 - [Answers that did not match what happened](bug-answers-differ-from-requests.md)
 - [`apply` retried with new keys, and a silent site delayed all others](bug-apply-retries.md)
+- [The backup of a slow voter lacked the large states](bug-backup-lacks-large-states.md)
+- [Bounds that overload and overlapping faults still break](bug-bounds-under-overload.md)
+- [Buffered requests looked new after a pause](bug-buffered-requests-look-new.md)
 - [One cancel also ended a later task with the same id](bug-cancel-ends-later-task.md)
+- [A flood of cancels blocked an undrain and `site remove`](bug-cancels-block-undrain.md)
+- [A changed site default restarted unchanged tasks](bug-changed-default-updates-tasks.md)
 - [A changed `peer_port` stopped large checkpoints](bug-changed-peer-port-stops-checkpoints.md)
 - [Changing `user` left every node unable to restart](bug-changed-user.md)
+- [The chat gateway ignored a client that had closed its sending direction](bug-chat-gateway-half-close.md)
 - [A chat message with a camera's id failed that camera](bug-chat-message-fails-camera.md)
 - [The chat example lost the tokens of split characters](bug-chat-multibyte-tokens.md)
 - [A task with a closed port stayed `ready`](bug-closed-port-stays-ready.md)
+- [A completed version started again at the winner of a drain](bug-completed-version-starts-at-winner.md)
+- [After a restore, a forgotten completion ended a new version](bug-completion-after-restore-ends-update.md)
 - [The completion of an old version ended an acknowledged update](bug-completion-ends-updated-task.md)
 - [One copied voter directory ran the site's tasks twice](bug-copied-voter-directory.md)
 - [A task was cut over to a site beyond its latency limit](bug-cutover-beyond-latency-limit.md)
 - [The dashboard and the report showed stale or wrong figures as current](bug-dashboard-stale-labels.md)
+- [A site that resumed from a pause reported a dead execution as ready](bug-dead-execution-ready-after-pause.md)
 - [One dead voter and one restart kept a site down](bug-dead-voter-and-restart.md)
 - [A healthy host stayed revoked while its witness was down](bug-dead-witness-keeps-host-revoked.md)
 - [A decline for weights kept a negotiation open](bug-decline-for-weights-repeats.md)
+- [A request that the network delayed within a site was executed at any age](bug-delayed-requests.md)
+- [A drain was done while tasks that had failed were still loading](bug-drain-done-after-failure.md)
 - [A drain was done while its task loaded, and its command gave up during a load](bug-drain-done-while-loading.md)
+- [A drain with a long answer could be executed twice](bug-drain-repeated-after-failover.md)
 - [A drain stalled, and listed nothing as blocked](bug-drain-stalls-silently.md)
 - [A process completed up to 0.11 s before its duration](bug-early-completion.md)
 - [Empty disks lost placements silently](bug-empty-disks.md)
 - [`last_failure` returned escaped parameters](bug-escaped-parameters-in-failure.md)
 - [A subscription missed events without a gap](bug-events-missed-without-gap.md)
 - [The wait for an eviction used up `startup_timeout_s`](bug-eviction-uses-up-startup-timeout.md)
+- [Making room and shedding undid each other](bug-evictions-in-vain.md)
 - [A resumed node executed requests of any age](bug-expired-requests.md)
+- [A voter with a failing disk kept its site from recovering](bug-failing-disk-blocks-recovery.md)
 - [Fencing tokens fell after `site recover` or a rollback of whole disks](bug-falling-tokens.md)
+- [An offload soon after a recall showed a false checkpoint error](bug-false-copy-delay.md)
 - [A far host's large states fell behind at 2% of its rate](bug-far-host-states-fall-behind.md)
+- [A restart with a fast wall clock made a later restore lower the tokens](bug-fast-clock-at-restart.md)
+- [A new site does not start while one standby is missing](bug-first-start-needs-every-machine.md)
 - [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
+- [Freed room started a broken version in place of the working one](bug-freed-room-starts-broken-update.md)
 - [The examples' gateway ignored a reported endpoint](bug-gateway-reported-endpoint.md)
 - [`status --guests` failed on long ids](bug-guest-cursor-length.md)
 - [A guest lost the state of a planned stop without an error](bug-guest-loses-final-state-silently.md)
@@ -131,53 +150,86 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
 - [A node that started late after a restart of its site lost its saved states](bug-late-node-after-site-restart.md)
 - [A task at its origin kept the error of a late state](bug-late-state-error-never-clears.md)
+- [Late states were dropped, preferred or lost in silence](bug-late-states-misjudged.md)
 - [A later `edgebid:ready ENDPOINT` was ignored](bug-later-endpoint-ignored.md)
 - [The end of guests' lease killed their host's own tasks](bug-lease-end-during-launch-kills-all-tasks.md)
+- [The end of many guests' lease made the watchdog kill all tasks](bug-lease-end-kills-own-tasks.md)
+- [The checkers accepted completions that never happened](bug-loose-completion-checks.md)
+- [Tests and checker rules that had become weaker](bug-loosened-checks.md)
 - [Completed tasks ran again although a surviving node knew of the completion](bug-lost-completions.md)
 - [A lowered site admitted tasks beyond its declared total](bug-lowered-site-admits-beyond-its-total.md)
 - [A machine that was down during a restore rolled the site back](bug-machine-down-during-restore.md)
 - [Many models stalled a node](bug-many-models-stall-a-node.md)
 - [A unit, a `--site` and a number in a `PUT` were ignored](bug-misread-arguments.md)
 - [Model servers used more than their machine's memory](bug-model-servers-exceed-memory.md)
+- [A move ended at another site after a short cut, or stopped its task for a lost winner](bug-move-ends-elsewhere-after-short-cut.md)
 - [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
 - [A leader with an old directory took an added machine for stopped](bug-outdated-leader-retires-machine.md)
 - [An acknowledged update never got its turn](bug-owed-update-never-started.md)
 - [Unplaceable tasks starved recoveries and drains](bug-pending-tasks-starve-moves.md)
 - [A pipeline dropped a late final checkpoint](bug-pipeline-drops-final-checkpoint.md)
 - [Policies ignored the weights of model servers](bug-policies-ignore-weights.md)
+- [A winner was never prepared if the state changed faster than it travelled](bug-preparation-chases-state.md)
+- [A task's private directories could fill the memory](bug-private-directories-fill-memory.md)
 - [A probe could pass against another task](bug-probe-of-foreign-port.md)
 - [`apply --prune` cancelled tasks for an invalid file](bug-prune-before-validation.md)
+- [A recovered site with a voter of release 0.4.0 dropped its guests at each failover](bug-reconciled-at-each-failover.md)
+- [`site recover` destroyed a remote task's state of over 1 MiB](bug-recovery-loses-oversized-state.md)
+- [A request was refused as `no_capacity` beside room, or as `site_unreachable` for a removed site](bug-refusal-beside-room.md)
+- [A refused offload could move its task](bug-refused-offload-moves-task.md)
 - [A 4xx for a request that took effect](bug-rejection-hides-success.md)
 - [A relinked `secret_directory` stayed readable](bug-relinked-secret-directory.md)
+- [The removal of a witness had to be repeated after its deletion](bug-removal-lasted-one-term.md)
 - [A removed token's event stream stayed open](bug-removed-token-stream.md)
 - [After `site remove`, origin and host disagreed on the witnesses](bug-removed-witness.md)
+- [A replaced `secret_directory` in a shared path is readable for 1 s](bug-replaced-secret-directory.md)
+- [A task that moved to a reported endpoint was never ready again](bug-reported-endpoint-not-ready.md)
 - [A returning origin restarts tasks before their states have come from a witness](bug-restart-before-relayed-state.md)
+- [Each restart of a whole site counted as a failed move](bug-restart-counts-as-failed-move.md)
+- [A node that restarted during a change of `peer_port` reached nobody](bug-restart-during-port-change.md)
 - [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
 - [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
 - [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
+- [An outdated leader took a reused machine index for removed](bug-reused-machine-index.md)
 - [Clients, and nodes of other sites, accepted revoked certificates](bug-revoked-certificates-accepted.md)
+- [Claims and room that was made ignored weights, and moves within a site ignored both](bug-room-ignores-weights-and-claims.md)
+- [A running client did not see a revocation](bug-running-client-misses-revocation.md)
 - [A crash of the leader's machine reset a task's running time](bug-running-time-reset.md)
 - [A busy host's crash lost up to 40 s of state](bug-sampled-states.md)
 - [Every offload was refused after `Edgebid-Sent-Ms` wrapped](bug-sent-time-wrap.md)
 - [A cut of just under 2 s stopped tasks on a long link](bug-short-cut-on-long-link.md)
 - [`city init` accepted removals that cost a site its quorum](bug-shrunk-site.md)
+- [A host that shut down did not wait for the witness of a silent origin](bug-shutdown-ignores-witness.md)
 - [With one slow disk, a restarted site never elected a leader](bug-slow-disk-blocks-recovery.md)
 - [One stalled or slow disk stopped checkpoints, moves and restarts](bug-slow-disk-stops-checkpoints.md)
-- [A restart keeps an ended task's id in use (open)](bug-snapshot-extends-retention.md)
+- [Open: a slow restart of a whole site makes its holds overdue](bug-slow-restart-holds.md)
+- [A failover within a slow site stopped healthy guests](bug-slow-site-failover-stops-guests.md)
+- [A restart kept an ended task's id in use](bug-snapshot-extends-retention.md)
+- [A TLS client that half-closed could lose its answer](bug-split-close-notify.md)
+- [A node logged stack traces while it shut down](bug-stack-trace-at-shutdown.md)
 - [A task that restarted at its origin kept its previous host's checkpoint error](bug-stale-checkpoint-error.md)
 - [The origin's checkpoint fell behind after a link cut, during its outage, and on a thin uplink](bug-stale-origin-copy.md)
 - [A model server's `start` had the secret of its `prepare`](bug-stale-secret-at-start.md)
 - [A follower's stalled sync blocked its whole node](bug-stalled-follower-blocks-its-node.md)
+- [States that are lost at a limit](bug-states-past-limits.md)
 - [`city status --wait` listed a dead machine as ready](bug-status-wait-stale-machine.md)
+- [A virtual machine whose clocks stopped ran on beside the new execution](bug-stopped-clock.md)
+- [A voter synced on its event loop, and a stalled node did not exit](bug-syncs-on-the-event-loop.md)
 - [A task was simulated after a failover, and reported `completed`](bug-task-simulated-after-failover.md)
+- [A burst of tasks starved its node, which lost their leases](bug-tasks-starve-their-node.md)
 - ["Until any third machine runs" was false](bug-third-machine.md)
 - [The client never tried a fourth node](bug-three-silent-nodes.md)
+- [Nothing limited unauthenticated TLS handshakes](bug-unlimited-handshakes.md)
+- [A site that started on rolled-back or empty disks ran tasks twice](bug-unmarked-rollback.md)
+- [A restarted origin refused its first requests beside a healthy site](bug-unmeasured-candidates.md)
 - [A corrupt file stopped a node without its name](bug-unnamed-corrupt-file.md)
 - [Moves that cut over unprepared, or never ended](bug-unprepared-updates.md)
-- [An unread event stream is not closed after 10 s](bug-unread-streams.md)
+- [Unread event streams kept a node's 64 slots](bug-unread-streams.md)
 - [Final states were lost when no leader could record them](bug-unsaved-final-states.md)
 - [Exit code 0 with unwritable output](bug-unwritable-output.md)
 - [A PUT without a host inherited an earlier PUT's dead host](bug-update-inherited-dead-host.md)
 - [An update that followed a completion lost a large final state](bug-update-lost-final-state.md)
 - [An update or a drain made its own site shed](bug-update-makes-its-site-shed.md)
 - [The uplink's overcommit ratio ignored a reload](bug-uplink-ratio-ignores-reload.md)
+- [Urgent requests were refused while less urgent ones were placed](bug-urgent-requests-refused.md)
+- [Two checks rejected input that 0.4.0 had accepted](bug-valid-input-rejected.md)
