@@ -30,3 +30,7 @@ and `Http2ApiConnectionTest.doesNotStartARecoveryPastItsTimeout`.
 
 About 20 bytes in each notice and forwarded request. The bound is early by one trip plus 2.5% of the time since the last notice. So where a site's round trips exceed about 80 ms, a forwarded request
 can lose that much of its 2 s. One that a node forwards just as a cut of a minute ends can be refused as too old. Requests to or from a node of 0.4.0 are not dated.
+
+**What was left, found by a model that tested the fix from outside.** In 5 of 28 pauses of a loaded follower, one cancel was still executed 4 s late. The age passed from
+the API's thread to the gateway and into the frame as a number, and each step read the clock again, so a pause between two readings was not counted. The node now asks
+for the age after it has read its own clock, and dates the frame with that same reading. `ServiceBridgeTest` fails if the age is passed as a number. No test covers the frame's date.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Forwards each request to the leader, again after a loss or a failover, and answers it before it is 2 s old. */
 public final class Gateway {
@@ -56,14 +57,16 @@ public final class Gateway {
             ErrorCode.ERROR_CODE_UNAVAILABLE,
             "no leader of this site answered in time; retry with the same idempotency key");
 
-    private final Consumer<ForwardedRequest> leaderSender;
+    /** Also gets the time at which the request had its stated age. The process may have paused since. */
+    private final ObjLongConsumer<ForwardedRequest> leaderSender;
+
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
     private final int[] openCountsByClass = new int[RequestClasses.ALL.size()];
     private long lastCallId;
     private long leaderContactNanos = Timing.NEVER;
 
     /** Call ids start at the random {@code incarnation}, so a reply meant for an earlier process matches nothing. */
-    public Gateway(long incarnation, Consumer<ForwardedRequest> leaderSender) {
+    public Gateway(long incarnation, ObjLongConsumer<ForwardedRequest> leaderSender) {
         this.lastCallId = incarnation;
         this.leaderSender = leaderSender;
     }
@@ -147,10 +150,12 @@ public final class Gateway {
 
     private void forward(Call call, long nowNanos) {
         call.forwardNanos = nowNanos;
-        leaderSender.accept(ForwardedRequest.newBuilder()
-                .setCallId(call.id)
-                .setRequest(call.request.toBuilder().setAgeNanos(nowNanos - call.declaredSentNanos))
-                .build());
+        leaderSender.accept(
+                ForwardedRequest.newBuilder()
+                        .setCallId(call.id)
+                        .setRequest(call.request.toBuilder().setAgeNanos(nowNanos - call.declaredSentNanos))
+                        .build(),
+                nowNanos);
     }
 
     /** The plan is stored under the shed's key and each offload under a derived one, so a retry moves nothing more. */

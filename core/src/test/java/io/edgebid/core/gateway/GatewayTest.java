@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class GatewayTest {
     private final List<ForwardedRequest> forwarded = new ArrayList<>();
-    private final Gateway gateway = new Gateway(0, forwarded::add);
+    private final Gateway gateway = new Gateway(0, (request, _) -> forwarded.add(request));
 
     @Test
     void openOffloadsOfShedsBlockOnlyOtherSheds() {

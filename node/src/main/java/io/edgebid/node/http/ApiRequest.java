@@ -129,9 +129,13 @@ public final class ApiRequest {
 
     /** Returns the age that the client states plus the time since the request arrived. */
     public long computeAgeNanos() {
+        return System.nanoTime() - parseFirstSentNanos();
+    }
+
+    long parseFirstSentNanos() {
         String text = headers.findHeader(ApiHeaders.REQUEST_AGE_MS);
         int statedMs = text == null ? 0 : parseInteger(ApiHeaders.REQUEST_AGE_MS, text, 0, MAX_AGE_MS);
-        return TimeUnit.MILLISECONDS.toNanos(statedMs) + System.nanoTime() - receivedNanos;
+        return receivedNanos - TimeUnit.MILLISECONDS.toNanos(statedMs);
     }
 
     private static String decodeUtf8(String field, String bytes) {

@@ -76,8 +76,8 @@ public final class Router {
             request.rejectUnparsedInput();
             ClientRequest sent = call.setAgeNanos(request.computeAgeNanos()).build();
             // The callback must not keep the request's headers and body.
-            long firstSentNanos = System.nanoTime() - sent.getAgeNanos();
-            service.handleRequest(sent, reply -> {
+            long firstSentNanos = request.parseFirstSentNanos();
+            service.handleRequest(sent, () -> System.nanoTime() - firstSentNanos, reply -> {
                 LeaderReplies.sendReply(reply, replyConverter, responder);
                 observer.onLeaderReply(sent, reply, System.nanoTime() - firstSentNanos);
             });

@@ -37,6 +37,7 @@ import io.edgebid.node.validation.FrameFilter;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,8 +96,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 settings.id().index(), incarnation, loop.nanoTime(), worker, this::sendCommitteeMessage);
         this.gateway = new Gateway(
                 incarnation,
-                request -> sendToLeader(
-                        Frame.newBuilder().setRequest(leaders.getClock().dateRequest(request, loop.nanoTime()))));
+                (request, nowNanos) -> sendToLeader(
+                        Frame.newBuilder().setRequest(leaders.getClock().dateRequest(request, nowNanos))));
         this.filter = new FrameFilter(settings.id(), this::send, this::sendToSite, platform.recoverableErrorHandler());
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
@@ -255,8 +256,16 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     @Override
     public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
+        handleRequest(request, request::getAgeNanos, onReply);
+    }
+
+    @Override
+    public void handleRequest(ClientRequest request, LongSupplier ageNanos, Consumer<ClientReply> onReply) {
         try {
-            gateway.handleRequest(request, onReply, loop.nanoTime());
+            // In this order, a pause between the two readings cannot make the request younger.
+            long nowNanos = loop.nanoTime();
+            gateway.handleRequest(
+                    request.toBuilder().setAgeNanos(ageNanos.getAsLong()).build(), onReply, nowNanos);
             scheduleGatewayTick();
         } catch (RuntimeException | Error e) {
             // The HTTP server would answer 500 and continue, although the node's state is now unknown.

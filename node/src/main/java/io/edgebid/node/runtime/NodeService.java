@@ -4,6 +4,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.replication.ReplicatedLog;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** What the HTTP API calls. Every call and callback runs on the API's event loop. */
@@ -13,6 +14,14 @@ public interface NodeService {
      * the error {@code UNAVAILABLE}.
      */
     void handleRequest(ClientRequest request, Consumer<ClientReply> onReply);
+
+    /**
+     * The same, with the current age from {@code ageNanos}, which any thread may call. An age that is passed on as a number
+     * misses a pause of the process between two readings of the clock.
+     */
+    default void handleRequest(ClientRequest request, LongSupplier ageNanos, Consumer<ClientReply> onReply) {
+        handleRequest(request.toBuilder().setAgeNanos(ageNanos.getAsLong()).build(), onReply);
+    }
 
     /** The status is current only in a callback of this service. */
     NodeStatus getStatus();

@@ -8,6 +8,7 @@ import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Reports a node as not ready once its certificate has expired. It keeps working until a connection closes. */
 record ExpiryAwareService(NodeService node, BooleanSupplier isExpired) implements NodeService {
@@ -22,6 +23,11 @@ record ExpiryAwareService(NodeService node, BooleanSupplier isExpired) implement
     @Override
     public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
         node.handleRequest(request, onReply);
+    }
+
+    @Override
+    public void handleRequest(ClientRequest request, LongSupplier ageNanos, Consumer<ClientReply> onReply) {
+        node.handleRequest(request, ageNanos, onReply);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.edgebid.node.replication.ReplicatedLog;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeStatus;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -30,11 +31,12 @@ final class ServiceBridge implements NodeService {
     @Override
     public void handleRequest(ClientRequest request, Consumer<ClientReply> onReply) {
         long sentNanos = System.nanoTime();
-        toNode.sendTask(() -> node.handleRequest(
-                request.toBuilder()
-                        .setAgeNanos(request.getAgeNanos() + System.nanoTime() - sentNanos)
-                        .build(),
-                reply -> returnResult(reply, onReply)));
+        handleRequest(request, () -> request.getAgeNanos() + System.nanoTime() - sentNanos, onReply);
+    }
+
+    @Override
+    public void handleRequest(ClientRequest request, LongSupplier ageNanos, Consumer<ClientReply> onReply) {
+        toNode.sendTask(() -> node.handleRequest(request, ageNanos, reply -> returnResult(reply, onReply)));
     }
 
     @Override
