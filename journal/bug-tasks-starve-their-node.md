@@ -36,3 +36,6 @@ On a saturated host without the unit, a task gets a ninth of another program's s
 **A regression, found by a model that tested the fix from outside.** Each 8 KiB of a checkpoint waited for a turn of every task that printed short lines.
 Beside 100 of them, a final state of 1 MB took over 10 s, and its task was killed. The rest of a long line now has a lock of its own.
 `ProcessOutputTest.restOfALargeCheckpointDoesNotWaitForAnotherTasksLog` fails without that.
+
+The same model found that under a user other than root no command's session was lowered: the write for its wrappers had used up the kernel's one write in 100 ms. That write
+is now left out there. No test shows it, since every process of the host shares that limit.

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import select
 import socket
 import socketserver
 import ssl
@@ -99,8 +100,23 @@ class ExampleTest(unittest.TestCase):
 
         client.close()
 
+        self.wait_until_session_is_free(client.port)
+
+    def test_gateway_ends_a_waiting_turn_whose_client_has_closed_without_a_reset(self):
+        self.start_node([{"kind": "chat", "state": "pending"}])
+        client = self.send_to_gateway()
+        other = http.client.HTTPConnection("127.0.0.1", client.port, timeout=TIMEOUT_S)
+        self.addCleanup(other.close)
+        other.request("POST", "/t", b"hello")
+        (refused,), _, _ = select.select([client.sock, other.sock], [], [], TIMEOUT_S)
+
+        (other if refused is client.sock else client).close()
+
+        self.wait_until_session_is_free(client.port)
+
+    def wait_until_session_is_free(self, port):
         deadline = time.monotonic() + TIMEOUT_S
-        while self.read_status_line(client.port).split()[1] == b"409":
+        while self.read_status_line(port).split()[1] == b"409":
             self.assertLess(time.monotonic(), deadline)
 
     def read_status_line(self, port):

@@ -145,6 +145,7 @@ class HoldExpiryCheckTest extends CheckerFixture {
         assertNoViolation();
     }
 
+    /** A fix must put the times at which the nodes are up into the record. A longer allowance would only loosen the rule. */
     @Test
     @ExpectedToFail(value = "A record does not show when a restarted node is up", withExceptions = AssertionError.class)
     void acceptsExpiryAsSoonAsSlowlyStartedNodesHaveAQuorum() {

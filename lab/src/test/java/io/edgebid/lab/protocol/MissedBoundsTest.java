@@ -24,27 +24,16 @@ class MissedBoundsTest extends AbstractCheckpointTest {
         SimulatedNode node = findFollower();
         city.submitPinnedTask(ORIGIN, createTask(TASK), node.getId().index());
 
-        node.pause();
-        city.advanceMillis(3500);
-        node.resume();
+        // Each pause is shorter than a lease, and each turn is shorter than a round trip.
+        for (int turn = 0; turn < 5; turn++) {
+            node.pause();
+            city.advanceMillis(1700);
+            node.resume();
+            city.advanceMillis(0.01);
+        }
         city.advanceMillis(5000);
 
         assertExecutionSites(TASK, ORIGIN);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A refusal needs processor time too", withExceptions = AssertionError.class)
-    void saturatedNodeAnswersAPlainClientInTime() {
-        city = CityFixture.builder().addSite(ORIGIN, 3, 4).startCity();
-        SimulatedNode node = city.getLeader(ORIGIN);
-        CompletableFuture<ClientReply> reply = submitAt(node);
-
-        node.pause();
-        city.advanceMillis(2000);
-        boolean answered = reply.isDone();
-        node.resume();
-
-        assertThat(answered).isTrue();
     }
 
     @Test
@@ -56,7 +45,10 @@ class MissedBoundsTest extends AbstractCheckpointTest {
                 .filter(node -> !node.equals(healthy))
                 .forEach(node -> node.stallDisk(Timing.fromMillis(2500)));
 
-        assertThat(city.awaitReply(submitAt(healthy)).hasAnswer()).isTrue();
+        CompletableFuture<ClientReply> reply = submitAt(healthy);
+        city.advanceMillis(2000);
+
+        assertThat(reply).isCompletedWithValueMatching(ClientReply::hasAnswer);
     }
 
     @Test

@@ -79,7 +79,8 @@ final class Namespaces {
                 "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
         List<String> lowerSession = List.of(findProgram("sh"), "-c", LOWER_SESSION_SCRIPT, "edgebid");
         ProcessBuilder builder = createDetachedBuilder(joinWords(
-                lowerSession,
+                // An unprivileged write here would make the one for the command's session fail.
+                separate ? lowerSession : List.of(),
                 List.of(findProgram("nice"), "-n", Integer.toString(TASK_NICENESS), findProgram("nsenter")),
                 separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),
                 List.of("--mount=" + namespaces + "mnt", "--pid=" + namespaces + "pid_for_children", "--"),

@@ -31,7 +31,8 @@ class ProcessCompletionTest {
 
     @Test
     @ExpectedToFail(
-            value = "Known issue: a process decides when it stops working after SIGTERM",
+            value =
+                    "Known issue: a descendant gets SIGTERM only once its parent has exited, or after half of stop_timeout_ms",
             withExceptions = AssertionError.class)
     void processWorksNoLongerThanItsDuration(@TempDir Path directory) throws Exception {
         Prerequisites.requireUserNamespaces();
