@@ -32,3 +32,6 @@ The two tests of the back-off now use a hosting cap, since their plans would no 
 ## Cost
 
 A pending task no longer gains room one eviction at a time, if destinations appear only one at a time.
+
+**A regression, found by a model that tested the fix from outside.** If the best tasks could not all leave, nothing moved, although one of them and a smaller one could.
+The choice is then repeated, without the tasks for which no room remains. `MakeRoomTest.evictsOtherTasksIfTheFirstChoiceCannotAllLeave` fails without that.

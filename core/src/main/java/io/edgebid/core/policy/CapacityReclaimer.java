@@ -264,9 +264,7 @@ public final class CapacityReclaimer {
         }
         boolean sufficient = addEvictions(chosen, candidates.stream().filter(option::isUsedBy), machineDeficit, choice)
                 && addEvictions(chosen, candidates.stream(), siteDeficit, choice);
-        return sufficient && chosen.size() <= MAX_EVICTION_COUNT && choice.hasRoomForAll(chosen)
-                ? new Plan(option, chosen, predecessor)
-                : null;
+        return sufficient && canAllLeave(choice, List.of(chosen)) ? new Plan(option, chosen, predecessor) : null;
     }
 
     /** Returns the weights that the leaving tasks free, and that the waiting task would commit again. */
@@ -280,10 +278,25 @@ public final class CapacityReclaimer {
     private static boolean addEvictions(
             List<Reservation> chosen, Stream<Reservation> candidates, Resources deficit, EvictionChoice choice) {
         if (!deficit.fitsIn(choice.sumFreedResources(chosen).getTotal())) {
-            chosen.addAll(choice.choose(
-                    candidates.filter(candidate -> !chosen.contains(candidate)).toList(), deficit, chosen));
+            List<Reservation> others =
+                    candidates.filter(candidate -> !chosen.contains(candidate)).toList();
+            List<Reservation> best = choice.choose(others, deficit, chosen);
+            chosen.addAll(
+                    canAllLeave(choice, List.of(chosen, best))
+                            ? best
+                            : choice.choose(
+                                    others,
+                                    deficit,
+                                    chosen,
+                                    (taken, candidate) ->
+                                            canAllLeave(choice, List.of(chosen, taken, List.of(candidate)))));
         }
         return deficit.fitsIn(choice.sumFreedResources(chosen).getTotal());
+    }
+
+    private static boolean canAllLeave(EvictionChoice choice, List<List<Reservation>> groups) {
+        List<Reservation> tasks = groups.stream().flatMap(List::stream).toList();
+        return tasks.size() <= MAX_EVICTION_COUNT && choice.hasRoomForAll(tasks);
     }
 
     private @Nullable Reservation findPredecessor(RoomOption option, Leaving leaving) {

@@ -12,6 +12,7 @@ import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,31 @@ class MakeRoomTest extends AbstractProtocolTest {
         city.healCuts();
         city.advanceMillis(10_000);
         assertRunningAt(TASK, HOST);
+    }
+
+    @Test
+    void evictsOtherTasksIfTheFirstChoiceCannotAllLeave() {
+        city = CityFixture.builder()
+                .addSite(CitySite.of(
+                        ORIGIN, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(1, 3, 16_384))))
+                .addSite(CitySite.of(
+                        SPARE, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(1, 4, 8192))))
+                .startCity();
+        createIds("large", 2)
+                .forEach(id -> assertPlaced(
+                        city.submitTask(
+                                ORIGIN, createTask(id).setMemoryMib(5000).setPriority(1)),
+                        ORIGIN));
+        assertPlaced(
+                city.submitTask(ORIGIN, createTask("small").setMemoryMib(100).setPriority(2)), ORIGIN);
+        city.advanceMillis(5000);
+
+        assertPlaced(
+                city.submitTask(
+                        ORIGIN, createTightTask(TASK).setAcceleratorSlots(2).setPriority(9)),
+                ORIGIN);
+
+        assertExecutionSites("small", ORIGIN, SPARE);
     }
 
     @Test

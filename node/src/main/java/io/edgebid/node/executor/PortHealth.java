@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class PortHealth {
     private static final Pattern ENDPOINT_PORT_PATTERN = Pattern.compile(":(\\d{1,5})(?=[/?#]|$)");
 
-    /** The assigned port, until the task listens at that of an endpoint which it has reported. */
+    /** The assigned port, until the task has closed it and listens at that of an endpoint which it has reported. */
     private volatile int port;
 
     private volatile int endpointPort;
@@ -17,6 +17,8 @@ final class PortHealth {
     private volatile boolean hasListened;
     private volatile String notReadyReason = "";
     private boolean wasClosed;
+    /** A reported port at which another program listens, such as a proxy. */
+    private int foreignPort;
 
     PortHealth(int port) {
         this.port = port;
@@ -47,12 +49,16 @@ final class PortHealth {
     /** A server for one stream may stop listening once it has its connection. */
     void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
         int reportedPort = endpointPort;
-        // The endpoint may be that of a proxy.
-        if (reportedPort != port
+        if (hasStoppedListening(listeningPorts)
                 && listeningPorts.get(reportedPort)
-                && init != null
-                && TcpPorts.isListening(init, reportedPort)) {
-            port = reportedPort;
+                && reportedPort != foreignPort
+                && init != null) {
+            // This reads all of the task's descriptors, which is too slow for every check.
+            if (TcpPorts.isListening(init, reportedPort)) {
+                port = reportedPort;
+            } else {
+                foreignPort = reportedPort;
+            }
         }
         if (listeningPorts.get(port)) {
             detectListener();
