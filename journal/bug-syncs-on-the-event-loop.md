@@ -28,3 +28,6 @@ A stalled node keeps the last 64 messages for each held write.
 ## Open
 
 A site's only voter still syncs on its loop when it becomes leader, since MicroRaft then counts its log as durable. A write that the kernel cannot interrupt keeps the process until it ends.
+
+**What was left, found by a model that tested the fix from outside.** A leader still blocked at each snapshot: MicroRaft flushes after the chunks, and the store took
+every flush of a leader for a sole voter's election. That flush no longer waits. `StalledSyncTest.leadersStallBeforeASnapshotStopsNoTask` fails without that.

@@ -36,6 +36,24 @@ class StalledSyncTest extends AbstractCheckpointTest {
         assertTaskSurvives(1);
     }
 
+    /** The followers commit without the leader's disk, so its snapshot falls due before it has handed over. */
+    @Test
+    void leadersStallBeforeASnapshotStopsNoTask() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 1).startCity();
+        SimulatedNode leader = city.getLeader(ORIGIN);
+        city.submitPinnedTask(ORIGIN, createTask(TASK), leader.getId().index());
+        List<String> ids = createIds("other", SnapshotInterval.DEFAULT.entryCount() + 50);
+
+        for (int index = 0; index < ids.size(); index++) {
+            if (index == ids.size() - 100) {
+                leader.stallDisk(Timing.fromMillis(STALL_MILLIS));
+            }
+            city.submitTask(ORIGIN, createTask(ids.get(index)).setAcceleratorSlots(2));
+        }
+
+        assertTaskSurvives(0);
+    }
+
     /** The standby installs a snapshot, and the follower records the new voters. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

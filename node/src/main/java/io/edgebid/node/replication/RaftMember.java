@@ -420,9 +420,14 @@ final class RaftMember {
 
     /** Ignores most calls, since {@link LogStore} reads what is unsaved from MicroRaft's log at each flush. */
     private final class StoreAdapter implements RaftStore {
+        /** The flush that follows a snapshot's chunks need not wait, since the file still has their entries. */
+        private boolean hasUnflushedChunks;
+
         @Override
         public void flush() {
-            if (isRaftLeader()) {
+            boolean followsChunks = hasUnflushedChunks;
+            hasUnflushedChunks = false;
+            if (isRaftLeader() && !followsChunks) {
                 // A lone voter that has just become leader, and counts its log as durable after this call.
                 saveLog();
             } else {
@@ -444,7 +449,9 @@ final class RaftMember {
         public void persistLogEntries(List<LogEntry> entries) {}
 
         @Override
-        public void persistSnapshotChunk(SnapshotChunk chunk) {}
+        public void persistSnapshotChunk(SnapshotChunk chunk) {
+            hasUnflushedChunks = true;
+        }
 
         @Override
         public void deleteSnapshotChunks(long index, int chunkCount) {}
