@@ -7,3 +7,10 @@
 **Fix.** `Origin.handleCompletion` first releases the source, and a winner that has the completed spec. The update then negotiates its own winner.
 
 **Test.** `UpdateCompletionTest.completedVersionDoesNotStartAtTheWinnerOfAnotherMove`.
+
+## After a failed preparation
+
+Another model found the same for a late completion. A pending task keeps its old version while its update has failed to prepare, and only a completion that came in time ended that.
+A late one now gives the task its owed spec, or ends it if that has no running time left. `lateCompletionReplacesTheOldVersionOfAPendingTask...` shows it.
+
+If the old version has already restarted, it runs until the update replaces it or it completes again.

@@ -15,6 +15,7 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.BlobDeletion;
 import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RelayedStatus;
@@ -63,14 +64,21 @@ public final class StatusRelay {
         }
         if (context.isLocal(relayed.getHost())) {
             if (relayed.getAcknowledged()) {
-                states.handleAcknowledgement(relayed);
+                states.handleAcknowledgement(sender, relayed);
             }
         } else if (context.isLocal(relayed.getOrigin())) {
             applyStatus(sender, relayed);
         } else if (relayed.getAcknowledged() && sender.equals(relayed.getOrigin())) {
             removeStatus(relayed);
         } else if (!relayed.getAcknowledged() && sender.equals(relayed.getHost())) {
-            acceptStatus(relayed);
+            if (relayed.hasStatus()) {
+                acceptStatus(relayed);
+            } else if (isHeard(relayed.getOrigin())) {
+                context.sendImmediately(
+                        sender,
+                        SiteMessage.newBuilder()
+                                .setRelayedStatus(relayed.toBuilder().setAcknowledged(true)));
+            }
         }
     }
 
@@ -98,36 +106,52 @@ public final class StatusRelay {
         return request.toBuilder().clearBlobs().addAllBlobs(others).build();
     }
 
-    /** A completion passes at once, and its blob follows, in case that an update continues from it. */
+    /** A status is kept only with a blob that this site has, since the host may be lost before it has delivered another. */
     private void acceptStatus(RelayedStatus relayed) {
         PlacementStatus status = relayed.getStatus();
-        boolean completion = Placements.isCompletion(status);
-        if (completion) {
-            keepStatus(relayed);
-        }
         Runnable onStored = () -> {
-            if (!completion) {
-                keepStatus(relayed);
-            }
+            keepStatus(relayed);
             if (Checkpoints.isStopped(status)) {
                 acknowledgeStatus(relayed.getHost(), relayed);
             }
         };
-        if (status.getCheckpoint().hasBlob()) {
-            fetchBlob(relayed.getHost(), relayed, onStored);
-        } else {
+        if (!status.getCheckpoint().hasBlob()) {
             onStored.run();
+            return;
         }
+        if (Checkpoints.isStopped(status) && isHeard(relayed.getOrigin())) {
+            // The origin then delays the task's restart for as long as the host keeps sending.
+            forwardStatus(relayed);
+        }
+        if (Placements.isCompletion(status)) {
+            keepStatus(relayed.toBuilder().setStatus(describeExit(status)).build());
+        }
+        fetchBlob(relayed.getHost(), relayed, onStored);
+    }
+
+    /** Returns a status that says only that the version has completed, so that it does not run again without its blob. */
+    private static PlacementStatus describeExit(PlacementStatus completion) {
+        return completion.toBuilder()
+                .setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED)
+                .setCompleted(true)
+                .setCheckpoint(Checkpoint.newBuilder()
+                        .setElapsedMs(completion.getCheckpoint().getElapsedMs()))
+                .build();
     }
 
     private void keepStatus(RelayedStatus relayed) {
         SequencedMap<Key, RelayedStatus> statuses =
                 statusesByOrigin.computeIfAbsent(relayed.getOrigin(), _ -> new LinkedHashMap<>());
         RelayedStatus kept = statuses.get(toKey(relayed));
-        if (kept != null && !isNewer(relayed.getStatus(), kept.getStatus())) {
+        PlacementStatus merged =
+                kept == null ? relayed.getStatus() : mergeStatuses(kept.getStatus(), relayed.getStatus());
+        if (kept != null && merged.equals(kept.getStatus())) {
             return;
         }
-        RelayedStatus numbered = relayed.toBuilder().setId(context.generateId()).build();
+        RelayedStatus numbered = relayed.toBuilder()
+                .setStatus(merged)
+                .setId(context.generateId())
+                .build();
         statuses.putLast(toKey(relayed), numbered);
         if (statuses.size() > MAX_STATUS_COUNT) {
             statuses.pollFirstEntry();
@@ -165,13 +189,7 @@ public final class StatusRelay {
         } else {
             if (Placements.isCompletion(status)
                     && Placements.matches(task.getPlacement(), relayed.getHost(), status.getAttempt())) {
-                // The version must not run again even if its blob never arrives.
-                origin.handleRelayedStatus(
-                        relayed.getHost(),
-                        Checkpoints.removeBlob(status).toBuilder()
-                                .setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED)
-                                .setCompleted(true)
-                                .build());
+                origin.handleRelayedStatus(relayed.getHost(), describeExit(status));
             }
             origin.getStateFetches().recordRequest(relayed.getHost(), status);
             fetchBlob(witness, relayed, () -> recordStatus(witness, relayed, status));
@@ -221,14 +239,23 @@ public final class StatusRelay {
         return isHeard(site) && !peer.hasFormat(Formats.RELEASE_0_5);
     }
 
-    private static boolean isNewer(PlacementStatus status, PlacementStatus kept) {
+    /** Statuses pass each other while their blobs are fetched. A completion and the newest state both remain. */
+    private static PlacementStatus mergeStatuses(PlacementStatus kept, PlacementStatus status) {
         if (status.getEpoch() != kept.getEpoch()) {
-            return status.getEpoch() > kept.getEpoch();
+            return status.getEpoch() > kept.getEpoch() ? status : kept;
         }
-        return Placements.isCompletion(status)
-                || (!Placements.isCompletion(kept)
-                        && status.getCheckpoint().getElapsedMs()
-                                > kept.getCheckpoint().getElapsedMs());
+        boolean outdated = kept.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
+                || (kept.getCompleted() && !Placements.isCompletion(status));
+        Checkpoint newest = !Checkpoints.hasState(status.getCheckpoint())
+                        || Checkpoints.hasNewerState(kept.getCheckpoint(), status.getCheckpoint())
+                ? kept.getCheckpoint()
+                : status.getCheckpoint();
+        long elapsedMs = Math.max(
+                kept.getCheckpoint().getElapsedMs(), status.getCheckpoint().getElapsedMs());
+        return (outdated ? kept : status)
+                .toBuilder()
+                        .setCheckpoint(Checkpoints.raiseElapsed(newest, elapsedMs))
+                        .build();
     }
 
     private static Key toKey(RelayedStatus relayed) {

@@ -8,6 +8,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Generation;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RelayedStatus;
 import io.edgebid.core.proto.Reservation;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -34,14 +36,19 @@ public final class StateSender {
     /** Longer than a failover of the origin, and well within the shortest lease. */
     private static final long RELAY_SILENCE = Timing.fromMillis(1000);
 
+    private record Route(String origin, String witness) {}
+
     private record Stop(String origin, Attempt attempt, long epoch) {}
 
     private final LeaderContext context;
     private final PeerTable peers;
     private final Set<String> rotatingOrigins = new HashSet<>();
 
-    /** For each relayed last state of a silent origin's task, whether a witness has it. */
-    private final Map<Stop, Boolean> acknowledgedByStop = new HashMap<>();
+    /** For each relayed last state of a silent origin's task, the witnesses that have it. */
+    private final Map<Stop, Set<String>> holdersByStop = new HashMap<>();
+
+    /** When a witness last said that it hears an origin, if that is recent. */
+    private final Map<Route, Long> contactNanosByRoute = new HashMap<>();
 
     private long tickCount;
 
@@ -59,7 +66,8 @@ public final class StateSender {
     void tick(Function<Reservation, PlacementStatus> describe) {
         tickCount++;
         rotatingOrigins.clear();
-        acknowledgedByStop.keySet().removeIf(stop -> !isSilent(stop.origin()));
+        holdersByStop.keySet().removeIf(stop -> !isSilent(stop.origin()));
+        contactNanosByRoute.values().removeIf(contactNanos -> context.getAge(contactNanos) > Timing.OUTAGE_TIMEOUT);
         ReservationTable reservations = context.getLedger().getReservations();
         for (String origin : reservations.listHostedOrigins()) {
             if (context.isLocal(origin) || !context.getDirectory().containsSite(origin)) {
@@ -72,6 +80,14 @@ public final class StateSender {
                 rotatingOrigins.add(origin);
             } else if (!silent) {
                 continue;
+            }
+            if (silent
+                    && tickCount % TICKS_PER_RENEWAL == 0
+                    && listWitnesses(origin).size() > 1
+                    && hosted.stream()
+                            .anyMatch(reservation -> reservation.getCheckpoint().hasBlob())) {
+                sendToWitnesses(
+                        listWitnesses(origin), RelayedStatus.newBuilder().setOrigin(origin));
             }
             int period = rotating ? TICKS_PER_ROTATION : TICKS_PER_RENEWAL;
             for (Reservation reservation : hosted) {
@@ -87,53 +103,72 @@ public final class StateSender {
         }
     }
 
-    /** Also gives the status to the witnesses, if its origin does not reply. A blob goes to only one of them. */
+    /** Also gives the status to the witnesses, if its origin does not reply. A blob goes to only one, unless it has completed. */
     void relayIfSilent(String origin, PlacementStatus status) {
-        Generation generation = context.getLedger().findHeldGeneration(origin);
-        if (generation == null || status.getEpoch() == 0 || !isSilent(origin)) {
+        if (status.getEpoch() == 0 || !isSilent(origin)) {
             return;
         }
-        List<String> witnesses = generation.getWitnessesList().stream()
-                .filter(context.getDirectory()::containsSite)
-                .toList();
-        if (status.getCheckpoint().hasBlob() && !status.getCompleted()) {
-            witnesses = witnesses.stream()
-                    .filter(witness -> !isSilent(witness))
-                    .limit(1)
-                    .toList();
-        }
+        boolean completion = status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
         if (Checkpoints.isStopped(status)) {
-            acknowledgedByStop.putIfAbsent(new Stop(origin, status.getAttempt(), status.getEpoch()), false);
+            holdersByStop.computeIfAbsent(
+                    new Stop(origin, status.getAttempt(), status.getEpoch()), _ -> new HashSet<>());
         }
-        RelayedStatus relayed = RelayedStatus.newBuilder()
-                .setOrigin(origin)
-                .setHost(context.getSiteId())
-                .setStatus(status.toBuilder().clearFailures().clearNotReadyReason())
-                .build();
-        witnesses.forEach(
-                witness -> context.send(witness, SiteMessage.newBuilder().setRelayedStatus(relayed)));
+        sendToWitnesses(
+                status.getCheckpoint().hasBlob() && !completion
+                        ? chooseBlobWitness(origin).stream().toList()
+                        : listWitnesses(origin),
+                RelayedStatus.newBuilder()
+                        .setOrigin(origin)
+                        .setStatus(status.toBuilder().clearFailures().clearNotReadyReason()));
     }
 
-    public void handleAcknowledgement(RelayedStatus relayed) {
-        acknowledgedByStop.replace(
-                new Stop(
-                        relayed.getOrigin(),
-                        relayed.getStatus().getAttempt(),
-                        relayed.getStatus().getEpoch()),
-                true);
+    public void handleAcknowledgement(String witness, RelayedStatus relayed) {
+        if (!relayed.hasStatus()) {
+            contactNanosByRoute.put(new Route(relayed.getOrigin(), witness), context.getNowNanos());
+            return;
+        }
+        Set<String> holders = holdersByStop.get(new Stop(
+                relayed.getOrigin(),
+                relayed.getStatus().getAttempt(),
+                relayed.getStatus().getEpoch()));
+        if (holders != null) {
+            holders.add(witness);
+        }
     }
 
-    /** Returns whether a witness that replies has yet to take a last state of one of the origin's tasks. */
+    /** Returns whether the witness that takes the origin's blobs has yet to take a last state of one of its tasks. */
     public boolean isAwaitingWitness(String origin) {
+        return chooseBlobWitness(origin)
+                .filter(witness -> holdersByStop.entrySet().stream()
+                        .anyMatch(entry -> entry.getKey().origin().equals(origin)
+                                && !entry.getValue().contains(witness)))
+                .isPresent();
+    }
+
+    /** Prefers one that hears the origin. */
+    private Optional<String> chooseBlobWitness(String origin) {
+        List<String> usable = listWitnesses(origin).stream()
+                .filter(witness -> !isSilent(witness) && peers.getPeer(witness).hasFormat(Formats.RELEASE_0_5))
+                .toList();
+        return usable.stream()
+                .filter(witness -> contactNanosByRoute.containsKey(new Route(origin, witness)))
+                .findFirst()
+                .or(() -> usable.stream().findFirst());
+    }
+
+    private List<String> listWitnesses(String origin) {
         Generation generation = context.getLedger().findHeldGeneration(origin);
-        return generation != null
-                && generation.getWitnessesList().stream()
-                        .anyMatch(witness -> context.getDirectory().containsSite(witness)
-                                && !isSilent(witness)
-                                && peers.getPeer(witness).hasFormat(Formats.RELEASE_0_5))
-                && acknowledgedByStop.entrySet().stream()
-                        .anyMatch(entry ->
-                                !entry.getValue() && entry.getKey().origin().equals(origin));
+        return generation == null
+                ? List.of()
+                : generation.getWitnessesList().stream()
+                        .filter(context.getDirectory()::containsSite)
+                        .toList();
+    }
+
+    private void sendToWitnesses(List<String> witnesses, RelayedStatus.Builder relayed) {
+        RelayedStatus message = relayed.setHost(context.getSiteId()).build();
+        witnesses.forEach(
+                witness -> context.send(witness, SiteMessage.newBuilder().setRelayedStatus(message)));
     }
 
     private boolean isSilent(String site) {

@@ -465,12 +465,30 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                     TaskState.TASK_STATE_COMPLETED);
         }
         results.recordResults(status);
+        applyOwedUpdateIfCompleted(status);
         // The release also acknowledges a late completion. A deposed leader would not know its successor's attempts.
         context.requireLeadership();
         if (task == null || TaskTable.hasEnded(task) || Placements.isCompletion(status)) {
             context.send(site, Placements.createRelease(status.getAttempt()));
         } else if (!stateFetches.isFetching(task.getSpec().getId())) {
             context.send(site, Placements.createActiveRelease(status.getAttempt()));
+        }
+    }
+
+    /** A pending task keeps its old version after a failed preparation, but not once that version has completed. */
+    private void applyOwedUpdateIfCompleted(PlacementStatus status) {
+        TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
+        if (task == null
+                || task.getState() != TaskState.TASK_STATE_PENDING
+                || !Placements.completesCurrentVersion(task, status)) {
+            return;
+        }
+        TaskRecord.Builder updated = task.toBuilder().setSpec(Placements.getDeclaredSpec(task));
+        if (Placements.continuesAfterCompletion(task, status)) {
+            updated.getOwedMoveBuilder().clearPreparationFailed();
+            writer.saveTask(updated);
+        } else {
+            end(updated.build(), TaskState.TASK_STATE_COMPLETED);
         }
     }
 

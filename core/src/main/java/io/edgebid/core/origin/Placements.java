@@ -119,11 +119,13 @@ public final class Placements {
                 : isEndedByLateStatus(task, status);
     }
 
-    /** Returns whether the status of an earlier placement reports the completion of the task's current version. */
+    /** Returns whether the status of an earlier placement reports the completion of the task's last version. */
     static boolean isEndedByLateStatus(TaskRecord task, PlacementStatus status) {
-        return isCompletion(status)
-                && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch())
-                && !isOwedNewSpec(task);
+        return completesCurrentVersion(task, status) && !isOwedNewSpec(task);
+    }
+
+    static boolean completesCurrentVersion(TaskRecord task, PlacementStatus status) {
+        return isCompletion(status) && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch());
     }
 
     /** Returns whether an acknowledged later version continues from the checkpoint of the completion in {@code status}. */

@@ -168,6 +168,53 @@ class UpdateCompletionTest extends AbstractUpdateTest {
     }
 
     @Test
+    void lateCompletionReplacesTheOldVersionOfAPendingTaskWhoseUpdateFailedToPrepare() {
+        stateSize = 100;
+        startCity(CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(SPARE, 3, 0)
+                .addSite(createSiteWithPolicy(HOST, 2, NO_CACHE)));
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK).setDurationMs(OLD_DURATION_MS)), HOST);
+        awaitReady(TASK);
+        stallPreparations(20_000);
+        failPreparations(HOST, 500);
+        assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
+        city.advanceMillis(OLD_DURATION_MS - 3000);
+        city.partitionSites(HOST);
+        city.advanceMillis(10_000);
+        assertThat(city.listExecutions(TASK).getFirst().hasCompleted()).isTrue();
+
+        awaitNextExecution(city::healCuts, 10_000);
+
+        assertThat(states.listExecutions(TASK)
+                        .getLast()
+                        .getAssignment()
+                        .getSpec()
+                        .getModel())
+                .isEqualTo("other");
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void witnessKeepsThePeriodicStateIfTheHostIsLostBeforeTheFinalOneArrives() {
+        stateSize = 20_000;
+        startReadyTaskAt(HOST, createTask(TASK).setDurationMs(25_000));
+        stallPreparations(60_000);
+        assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(23_000);
+        city.interceptFrames(
+                CityFixture.isFrom(HOST).and(CityFixture.isTo(SPARE)).and(AbstractCheckpointTest::isChunk));
+        city.runUntil(states.listExecutions(TASK).getFirst()::wasStopped, 5000);
+        city.advanceMillis(500);
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+
+        awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
+
+        assertAtMostTenSecondsLost(TASK);
+    }
+
+    @Test
     void updateThatLeavesNoRunningTimeCompletesWithTheOldVersion() {
         startReadyTaskAt(ORIGIN, createTask(TASK).setDurationMs(OLD_DURATION_MS));
         stallPreparations(20_000);
