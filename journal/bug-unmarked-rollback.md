@@ -25,7 +25,7 @@ Every such start founds a new group of voters, so the first leader of each group
   since an origin that fails right after a placement would lose the task; the nonce travels with the confirm, so it has no such gap.
 - **Host.** A guest's reservation has the nonce of the last group that saw it confirmed or running. Under another nonce it is suspended, and its origin resumes it under a new epoch.
   An origin that hears an older epoch than it has confirmed does the same.
-- **Origin.** Envelopes carry the sender's committed position, and the highest that it has heard from the addressee's earlier groups. A site whose group began below that
+- **Origin.** Envelopes carry the sender's committed position, and the highest that it has heard from the addressee's earlier groups. A site whose ledger lacks that
   has lost entries, and reconciles as after a restore. It sends no confirm until all sites have replied, or for 3 s.
 
 What failed:

@@ -82,6 +82,17 @@ public final class CheckpointGate {
         boolean current = task != null
                 && !TaskTable.hasEnded(task)
                 && Placements.matches(task.getPlacement(), site, reported.getAttempt());
+        if (task != null
+                && current
+                && Checkpoints.isStopped(reported)
+                && Checkpoints.hasNewerLateState(task.getCheckpoint(), reported.getCheckpoint())) {
+            // The host's disks were rolled back.
+            handleStatus(
+                    site,
+                    reported.toBuilder().setCheckpoint(task.getCheckpoint()).build(),
+                    stale);
+            return;
+        }
         // A completion waits for its blob only if an update continues from it.
         boolean ending = task != null && Placements.isEndedBy(task, site, reported);
         boolean stopped = !ending && Checkpoints.isStopped(reported);

@@ -4,9 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
-import io.edgebid.core.model.LedgerPositions;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
@@ -18,7 +16,7 @@ import java.util.function.LongSupplier;
  * Finds out from the other sites whether this one has started on rolled-back or empty disks, which no node of its own can tell.
  *
  * <p>Each envelope says what its sender has committed, and what it has heard from the addressee's earlier groups of voters. If
- * that is more than the current group began with, the next term {@linkplain Reconciler reconciles} as after a restore.
+ * the ledger lacks that, the next term {@linkplain Reconciler reconciles} as after a restore.
  */
 final class RollbackDetector {
     private final LeaderContext context;
@@ -52,11 +50,9 @@ final class RollbackDetector {
     }
 
     void handleEnvelope(String site, SiteEnvelope envelope) {
-        LedgerPosition heard = envelope.getEarlierPosition();
         if (ledger.getGroupNonce() != 0
                 && !ledger.mayLackEntries()
-                && heard.getGroupNonce() != ledger.getGroupNonce()
-                && LedgerPositions.isAfter(heard, ledger.getGroupStart())) {
+                && ledger.lacksPosition(envelope.getEarlierPosition())) {
             detected = true;
             context.setReconciling(true);
             context.write(LedgerRecord.newBuilder().setPutRollbackDetected(true));

@@ -280,6 +280,10 @@ public final class SiteController {
         components.blobs.tick(this::endTransaction);
         components.statusRelay.tick();
         components.grantor.tick(components.origin);
+        components
+                .grantor
+                .takeHostsToAudit()
+                .forEach(host -> components.origin.auditHost(host, LeaseRequest.getDefaultInstance()));
         endTransaction();
         components.origin.getDriver().tick(this::endTransaction);
         if (!context.isReconciling()) {

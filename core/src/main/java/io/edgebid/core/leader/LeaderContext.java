@@ -54,7 +54,7 @@ public final class LeaderContext {
     private long commitLatencyNanos;
     private long nextCommitNanos = Timing.NEVER;
     private long lastId;
-    private long committedRecordCount;
+    private LedgerPosition committedPosition;
     private boolean reconciling;
     private boolean awaitingPeers;
 
@@ -64,7 +64,7 @@ public final class LeaderContext {
         this.directory = directory;
         this.site = directory.getSite(node.site()).padMachines(committedLedger.countMachineIndexes(node.site()));
         this.ledger = committedLedger.copy(site);
-        this.committedRecordCount = ledger.getPosition().getRecordCount();
+        this.committedPosition = ledger.getPosition();
         this.random = random;
         this.startNanos = nowNanos;
         this.nowNanos = nowNanos;
@@ -140,9 +140,7 @@ public final class LeaderContext {
 
     /** Returns the position up to which this term's outputs have committed. */
     public LedgerPosition getCommittedPosition() {
-        return ledger.getPosition().toBuilder()
-                .setRecordCount(committedRecordCount)
-                .build();
+        return committedPosition;
     }
 
     /** Returns an id above every id that any leader of this site has generated. */
@@ -220,7 +218,7 @@ public final class LeaderContext {
 
     /** Lets the site messages of a committed output leave with the next envelopes. */
     public void releaseSiteMessages(Output committed) {
-        committedRecordCount = committed.getLedgerRecordCount();
+        committedPosition = committed.getEndPosition();
         committed.getSiteMessages().drain((site, messages) -> {
             for (SiteMessage message : messages) {
                 sendableMessages.add(site, message);
@@ -343,7 +341,7 @@ public final class LeaderContext {
         }
         Output taken = output;
         taken.closeEntry();
-        taken.setLedgerRecordCount(ledger.getPosition().getRecordCount());
+        taken.setEndPosition(ledger.getPosition());
         output = new Output();
         return taken;
     }

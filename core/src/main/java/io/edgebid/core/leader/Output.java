@@ -3,6 +3,7 @@ package io.edgebid.core.leader;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerBatch;
+import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class Output {
     private final List<NodeFrame> nodeFrames = new ArrayList<>();
     private int openEntryBytes;
     private boolean leadershipRequired;
-    private long ledgerRecordCount;
+    private LedgerPosition endPosition = LedgerPosition.getDefaultInstance();
 
     public List<LedgerBatch> getEntries() {
         return entries;
@@ -41,13 +42,13 @@ public final class Output {
         return leadershipRequired;
     }
 
-    /** Returns the ledger's record count after this output's records. */
-    long getLedgerRecordCount() {
-        return ledgerRecordCount;
+    /** Returns the ledger's position after this output's records. */
+    LedgerPosition getEndPosition() {
+        return endPosition;
     }
 
-    void setLedgerRecordCount(long count) {
-        ledgerRecordCount = count;
+    void setEndPosition(LedgerPosition position) {
+        endPosition = position;
     }
 
     boolean hasRecords() {

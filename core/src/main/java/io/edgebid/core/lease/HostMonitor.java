@@ -35,6 +35,7 @@ final class HostMonitor {
     private long heardNanos;
     private long grantNanos;
     private long originLeaseGrantNanos;
+    private long auditNanos = Timing.NEVER;
     private long queryNanos = Timing.NEVER;
 
     HostMonitor(LeaderContext context, Peer host) {
@@ -88,6 +89,20 @@ final class HostMonitor {
 
     boolean isSuspected() {
         return getLinkSilence() >= Timing.READINESS_TIMEOUT;
+    }
+
+    /**
+     * Returns whether the host has answered other messages for a renewal interval without asking for its lease, as one does that
+     * has lost its tasks. If so, that interval begins again.
+     */
+    boolean tryStartAudit(boolean silent) {
+        long startNanos = Math.max(auditNanos, heardNanos + Timing.READINESS_TIMEOUT);
+        boolean due =
+                context.getAge(startNanos) >= Timing.SITE_LEASE_RENEWAL_INTERVAL && host.getReceiptNanos() > startNanos;
+        if (silent || due) {
+            auditNanos = context.getNowNanos();
+        }
+        return due && !silent;
     }
 
     /** Returns whether the witnesses may be asked again, and if so counts them as asked. */

@@ -200,6 +200,15 @@ public final class SiteLeaseGrantor {
         }
     }
 
+    /** Returns the hosts to ask about their tasks, since they reply but request no lease. Called at each tick. */
+    public List<String> takeHostsToAudit() {
+        return context.getLedger().listGrantedGenerations().stream()
+                .map(Generation::getSite)
+                .filter(host -> context.getLedger().getTasks().hasTasksAt(host)
+                        && getMonitor(host).tryStartAudit(peers.isSilent(peers.getPeer(host))))
+                .toList();
+    }
+
     /**
      * Stops waiting for a host that an operator has declared stopped, and replaces that site as a witness. It may come back, as
      * in a restore. So its own lease is still revoked, and a host that has not learned of the replacement may still use it.

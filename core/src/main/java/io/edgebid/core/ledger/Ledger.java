@@ -61,6 +61,7 @@ public final class Ledger {
     private final TaskTable tasks;
     private final OutcomeTable outcomes = new OutcomeTable();
     private final EventTable events;
+    private final GroupLineage lineage;
     private final BlobIndex blobs = new BlobIndex();
     private final Map<Integer, WorkerRecord> workers = new LinkedHashMap<>();
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
@@ -76,7 +77,6 @@ public final class Ledger {
     private long groupEpoch;
     private long groupNonce;
     private long recordCount;
-    private LedgerPosition groupStart;
     private boolean rollbackDetected;
     private long changeCount;
     private boolean loading = true;
@@ -98,7 +98,7 @@ public final class Ledger {
         this.groupEpoch = counters.getGroupEpoch();
         this.groupNonce = counters.getGroupNonce();
         this.recordCount = counters.getRecordCount();
-        this.groupStart = counters.getGroupStart();
+        this.lineage = new GroupLineage(counters);
         this.rollbackDetected = counters.getRollbackDetected();
         this.changeCount = counters.getChangeCount();
     }
@@ -138,7 +138,7 @@ public final class Ledger {
 
     public void startTerm(long newGroupEpoch) {
         if (newGroupEpoch != groupEpoch && hasFormat(Formats.RELEASE_0_5)) {
-            groupStart = getPosition();
+            lineage.endGroup(getPosition());
             groupNonce = 0;
         }
         term = Math.max(Math.max(term, minimumTerm), GroupEpochs.getHistoryId(newGroupEpoch))
@@ -184,8 +184,7 @@ public final class Ledger {
             case PUT_GROUP_NONCE -> groupNonce = record.getPutGroupNonce();
             case PUT_ROLLBACK_DETECTED -> {
                 rollbackDetected = record.getPutRollbackDetected();
-                // One reconciliation covers whatever this group of voters lacks.
-                groupStart = LedgerPosition.newBuilder().setTerm(Long.MAX_VALUE).build();
+                lineage.markReconciled();
             }
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
@@ -264,9 +263,9 @@ public final class Ledger {
                 .build();
     }
 
-    /** Returns the position at which the current group of voters began, or one above all others once it has reconciled. */
-    public LedgerPosition getGroupStart() {
-        return groupStart;
+    /** Returns whether {@code position}, which this site once stated as committed, is not part of this ledger. */
+    public boolean lacksPosition(LedgerPosition position) {
+        return position.getGroupNonce() != groupNonce && lineage.lacksPosition(position);
     }
 
     public CommitteeState getCommitteeState() {
@@ -396,11 +395,8 @@ public final class Ledger {
     }
 
     private LedgerSnapshot.Builder describeCounters() {
-        LedgerSnapshot.Builder counters = LedgerSnapshot.newBuilder();
-        if (groupStart.getTerm() != 0) {
-            counters.setGroupStart(groupStart);
-        }
-        return counters.setFormatVersion(formatVersion)
+        return lineage.describeCounters()
+                .setFormatVersion(formatVersion)
                 .setTerm(term)
                 .setMinimumTerm(minimumTerm)
                 .setGroupEpoch(groupEpoch)

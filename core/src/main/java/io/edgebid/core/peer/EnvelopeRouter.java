@@ -85,7 +85,8 @@ public final class EnvelopeRouter {
                 .addAllVoters(voters.get())
                 .setFormatVersion(context.getLedger().getFormatVersion())
                 .setRadiusNanos(peers.getOwnRadiusNanos());
-        if (context.getLedger().getGroupNonce() != 0) {
+        // The next leader may lack a nonce that has not committed, and would take its positions for lost.
+        if (context.getCommittedPosition().getGroupNonce() != 0) {
             header.setPosition(context.getCommittedPosition());
         }
         messages.drain((site, siteMessages) -> {

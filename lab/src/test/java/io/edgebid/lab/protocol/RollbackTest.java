@@ -1,12 +1,16 @@
 package io.edgebid.lab.protocol;
 
+import static io.edgebid.lab.protocol.AbstractCheckpointTest.readResultCount;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.StateRecorder;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +89,80 @@ class RollbackTest extends AbstractRepairTest {
         city.advanceMillis(15_000);
 
         assertThat(city.listRunningSites(TASK)).hasSize(1);
+    }
+
+    @Test
+    void secondStartDoesNotHideARollback() {
+        moveTaskAfterSnapshot();
+        city.partitionSites(ORIGIN);
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(1500);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.healCuts();
+        city.cutLink(ORIGIN, HOST);
+
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    /** The first leader's entries reach no follower, while its envelopes reach the other sites. */
+    @Test
+    void nonceThatNeverCommitsIsNotTakenForARollback() {
+        startCity(WITNESS);
+        submitToHost();
+        CityFixture.FrameCapture notices =
+                city.recordFrames(sent -> sent.frame().getLeaderNotice().getReconciling());
+        CityFixture.FrameCapture entries = city.interceptFrames(sent -> sent.frame()
+                        .hasReplication()
+                && sent.sender().site().equals(ORIGIN)
+                && city.getNode(ORIGIN, sent.sender().index()).getStatus().leader());
+        restartSite(ORIGIN);
+        entries.awaitFrame();
+        city.advanceMillis(100);
+        city.getLeader(ORIGIN).restart(DiskState.EMPTY);
+        entries.stopCapture();
+
+        city.advanceMillis(15_000);
+
+        assertThat(notices.listFrames()).isEmpty();
+        assertExecutionsInTurn(HOST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 100_000})
+    void guestOfARolledBackHostContinuesFromItsOriginsNewerState(int stateSize) {
+        startCity();
+        StateRecorder states = new StateRecorder(city.getSimulation(), (_, _) -> stateSize);
+        submitToHost();
+        city.advanceMillis(15_000);
+        takeSnapshot(HOST);
+        city.advanceMillis(40_000);
+
+        restartSite(ORIGIN);
+        restartSite(HOST, DiskState.STALE);
+        city.advanceMillis(15_000);
+
+        assertThat(states.listExecutions(TASK)).hasSize(2);
+        var lost = states.listExecutions(TASK).getFirst();
+        assertThat(readResultCount(states.listExecutions(TASK).getLast().getInitialState()))
+                .isGreaterThanOrEqualTo(
+                        readResultCount(lost.getStateAt(lost.getLastWorkNanos() - Timing.fromMillis(10_000))));
+    }
+
+    @Test
+    void guestThatItsHostHasDroppedRunsAgainWithoutTheWitness() throws IOException {
+        startCity(WITNESS);
+        submitToHost();
+        backUpSite(HOST);
+        List.of(WITNESS, HOST).forEach(this::stopSite);
+
+        restoreSite(HOST);
+        city.advanceMillis(12_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        assertExecutionsInTurn(HOST, city.listRunningSites(TASK).getFirst());
     }
 
     @Test

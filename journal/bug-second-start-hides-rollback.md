@@ -1,0 +1,12 @@
+# A second start hid a rollback
+
+Found by a model that attacked [the detection of rollbacks](bug-unmarked-rollback.md) on real processes. A rolled-back origin started without its uplink, was killed, and started again with it. A task ran twice.
+
+The site compared what its peers had heard with the start of its current group only. Each start adds 64 terms, so the second one began above the lost entries.
+
+The ledger now keeps where each earlier group ended, with its nonce, up to 64 KiB or some 3,000 restarts. A position with another nonce, or past that end, is lost.
+That needs every nonce that a peer hears to be committed. Envelopes had carried it earlier, so a failover in a group's first commit looked like a rollback; that model had suspected this too.
+
+`RollbackTest.secondStartDoesNotHideARollback` and `nonceThatNeverCommitsIsNotTakenForARollback` show both.
+
+A peer still keeps only the highest earlier position. If it hears the first start, which dies before it has stored the reply, that peer no longer reports the rollback.
