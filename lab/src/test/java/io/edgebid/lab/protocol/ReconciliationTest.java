@@ -369,6 +369,7 @@ class ReconciliationTest extends AbstractRepairTest {
         List.of(HOST, WITNESS).forEach(this::restartSite);
         city.advanceMillis(15_000);
 
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
         assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
     }
 

@@ -30,6 +30,7 @@ class RollbackTest extends AbstractRepairTest {
         restartSite(ORIGIN, DiskState.STALE);
         city.advanceMillis(15_000);
 
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
         assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
     }
 

@@ -99,6 +99,7 @@ class WitnessRepairTest extends AbstractRepairTest {
         restartSite(WITNESS, diskState);
         city.advanceMillis(20_000);
 
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
         assertExecutionsInTurn(HOST, ORIGIN);
     }
 
