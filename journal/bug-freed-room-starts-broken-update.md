@@ -22,3 +22,7 @@ Comparing the two specs alone does not suffice: most updates change the model, a
 ## Cost
 
 Where only the failed version fits, it starts about 1 s later, and the task's history has two more refusals. It can still win wrongly if new room reaches it three times in a row, and other tasks take that room from the old version twice.
+
+**Open, found by a model that tested the fix from outside.** With ten tasks ending a second, 11 and 13 of 40 pending tasks started the broken model: a trial gives its room back,
+so one freed slot is a win for every task. `OwedUpdateTest.roomThatIsFreedSteadilyRestartsTheOldVersion` is expected to fail. Not yet tried: when the update has a winner,
+ask that site for the old version in place of the hold, and start the new one only if it declines.

@@ -32,3 +32,6 @@ A winner that is lost after its last reply still costs one restart in place: no 
 ## Cost
 
 A move whose winner is down for good starts again 3 s later. Its deadline stays, so a model that loads for over 4 s has that much more of a gap.
+
+**A regression, found by a model that tested the fix from outside.** The wait went on past the cutover deadline, so a source whose winner died after 7.5 s stopped after
+12.4 s instead of 9. It now ends there. `LostWinnerTest.waitForALostWinnerEndsAtTheCutoverDeadline` fails without that.

@@ -60,6 +60,8 @@ final class LostWinners {
                 || !task.getPlacement().getReady()) {
             return null;
         }
-        return hosts.isSilent(loss.site()) && context.getAge(loss.timeNanos()) >= Timing.OUTAGE_TIMEOUT ? null : loss;
+        boolean overdue = context.getAge(loss.timeNanos()) >= Timing.OUTAGE_TIMEOUT
+                || context.getNowNanos() >= context.getLedger().getTasks().getCutoverNanos(task);
+        return overdue && hosts.isSilent(loss.site()) ? null : loss;
     }
 }

@@ -47,6 +47,19 @@ class LostWinnerTest extends AbstractCutoverTest {
         assertExecutionSites(TASK, ORIGIN, answer.getSite().equals(HOST) ? SPARE : HOST);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 6500, 7500})
+    void waitForALostWinnerEndsAtTheCutoverDeadline(int delayMillis) {
+        startReadyTask(createChat(), HOST, SPARE);
+        Answer answer = city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(delayMillis);
+
+        city.listNodes(answer.getSite()).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(10_000 - delayMillis);
+
+        assertThat(city.listRunningSites(TASK)).doesNotContain(ORIGIN);
+    }
+
     private Answer startOffload() {
         startReadyTask(createCamera(), HOST, SPARE);
         Answer answer = city.offloadTask(ORIGIN, TASK);

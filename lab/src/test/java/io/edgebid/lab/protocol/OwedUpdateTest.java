@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
 class OwedUpdateTest extends AbstractUpdateTest {
@@ -49,10 +50,23 @@ class OwedUpdateTest extends AbstractUpdateTest {
     @ParameterizedTest
     @CsvSource({"new, 1024", "detector, 1024", "detector, 1000"})
     void roomThatFitsBothVersionsRestartsTheOldOne(String newModel, int newMemoryMib) {
-        List<String> ids = createIds(TASK, 6);
+        assertOldVersionRestarts(newModel, newMemoryMib, 6, 570, 2000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: one freed slot counts as room for every pending task's failed version",
+            withExceptions = AssertionError.class)
+    void roomThatIsFreedSteadilyRestartsTheOldVersion() {
+        assertOldVersionRestarts("new", 1024, 16, 100, 15_000);
+    }
+
+    private void assertOldVersionRestarts(
+            String newModel, int newMemoryMib, int taskCount, int intervalMillis, int settlingMillis) {
+        List<String> ids = createIds(TASK, taskCount);
         startCity(CityFixture.builder()
-                .addSite(createSiteWithPolicy(ORIGIN, 6, NO_CACHE))
-                .addSite(createSiteWithPolicy(HOST, 6, NO_CACHE)));
+                .addSite(createSiteWithPolicy(ORIGIN, taskCount, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, taskCount, NO_CACHE)));
         ids.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id), HOST), HOST));
         city.advanceMillis(5000);
         failPreparations(ORIGIN, 100);
@@ -75,9 +89,9 @@ class OwedUpdateTest extends AbstractUpdateTest {
 
         for (int index = 0; index < ids.size(); index++) {
             city.cancelTask(ORIGIN, "filler-" + index);
-            city.advanceMillis(570);
+            city.advanceMillis(intervalMillis);
         }
-        city.advanceMillis(2000);
+        city.advanceMillis(settlingMillis);
 
         for (String id : ids) {
             assertRunningAt(id, ORIGIN);
