@@ -113,6 +113,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A task with a closed port stayed `ready`](bug-closed-port-stays-ready.md)
 - [A completed version started again at the winner of a drain](bug-completed-version-starts-at-winner.md)
 - [After a restore, a forgotten completion ended a new version](bug-completion-after-restore-ends-update.md)
+- [A completion made a witness discard its stored state](bug-completion-discards-relayed-state.md)
 - [The completion of an old version ended an acknowledged update](bug-completion-ends-updated-task.md)
 - [One copied voter directory ran the site's tasks twice](bug-copied-voter-directory.md)
 - [A task was cut over to a site beyond its latency limit](bug-cutover-beyond-latency-limit.md)
@@ -126,6 +127,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A drain was done while its task loaded, and its command gave up during a load](bug-drain-done-while-loading.md)
 - [A drain with a long answer could be executed twice](bug-drain-repeated-after-failover.md)
 - [A drain stalled, and listed nothing as blocked](bug-drain-stalls-silently.md)
+- [The guest of a restored host stayed pending while its witness was down](bug-dropped-guest-stays-pending.md)
 - [A process completed up to 0.11 s before its duration](bug-early-completion.md)
 - [Empty disks lost placements silently](bug-empty-disks.md)
 - [`last_failure` returned escaped parameters](bug-escaped-parameters-in-failure.md)
@@ -192,10 +194,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
 - [An outdated leader took a reused machine index for removed](bug-reused-machine-index.md)
 - [Clients, and nodes of other sites, accepted revoked certificates](bug-revoked-certificates-accepted.md)
+- [A rolled-back host replaced its origin's newer state](bug-rolled-back-host-state.md)
 - [Claims and room that was made ignored weights, and moves within a site ignored both](bug-room-ignores-weights-and-claims.md)
 - [A running client did not see a revocation](bug-running-client-misses-revocation.md)
 - [A crash of the leader's machine reset a task's running time](bug-running-time-reset.md)
 - [A busy host's crash lost up to 40 s of state](bug-sampled-states.md)
+- [A second start hid a rollback](bug-second-start-hides-rollback.md)
 - [Every offload was refused after `Edgebid-Sent-Ms` wrapped](bug-sent-time-wrap.md)
 - [A cut of just under 2 s stopped tasks on a long link](bug-short-cut-on-long-link.md)
 - [`city init` accepted removals that cost a site its quorum](bug-shrunk-site.md)
@@ -211,6 +215,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The origin's checkpoint fell behind after a link cut, during its outage, and on a thin uplink](bug-stale-origin-copy.md)
 - [A model server's `start` had the secret of its `prepare`](bug-stale-secret-at-start.md)
 - [A follower's stalled sync blocked its whole node](bug-stalled-follower-blocks-its-node.md)
+- [A large state went to a witness that could not deliver it](bug-state-at-wrong-witness.md)
 - [States that are lost at a limit](bug-states-past-limits.md)
 - [`city status --wait` listed a dead machine as ready](bug-status-wait-stale-machine.md)
 - [A virtual machine whose clocks stopped ran on beside the new execution](bug-stopped-clock.md)
