@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class PortHealth {
     private static final Pattern ENDPOINT_PORT_PATTERN = Pattern.compile(":(\\d{1,5})(?=[/?#]|$)");
 
-    /** The assigned port, until the task has closed it and listens at that of an endpoint which it has reported. */
+    /** The assigned port, until nothing listens there and the task listens at that of an endpoint which it has reported. */
     private volatile int port;
 
     private volatile int endpointPort;
@@ -49,7 +49,7 @@ final class PortHealth {
     /** A server for one stream may stop listening once it has its connection. */
     void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
         int reportedPort = endpointPort;
-        if (hasStoppedListening(listeningPorts)
+        if (!listeningPorts.get(port)
                 && listeningPorts.get(reportedPort)
                 && reportedPort != foreignPort
                 && init != null) {

@@ -140,8 +140,9 @@ class ProcessHealthTest {
         assertAlwaysHealthy(List.of(listeners.getFirst(), noPort));
     }
 
-    @Test
-    void readinessFollowsThePortOfAReportedEndpoint() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"{port}", "0"})
+    void readinessFollowsThePortOfAReportedEndpoint(String firstPort) throws Exception {
         Prerequisites.requireProgram("python3");
         String script = """
                 import os, socket, sys, time
@@ -157,7 +158,7 @@ class ProcessHealthTest {
                 second.close()
                 time.sleep(600)
                 """;
-        models.put("model", Map.of("command", List.of("python3", "-c", script, "{port}")));
+        models.put("model", Map.of("command", List.of("python3", "-c", script, firstPort)));
         startWorker();
         Task task = worker.startTask("model");
         task.waitUntilReady();
