@@ -224,6 +224,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A burst of tasks starved its node, which lost their leases](bug-tasks-starve-their-node.md)
 - ["Until any third machine runs" was false](bug-third-machine.md)
 - [The client never tried a fourth node](bug-three-silent-nodes.md)
+- [A TLS client's close makes its expired request look new](bug-tls-close-renews-request.md)
 - [Nothing limited unauthenticated TLS handshakes](bug-unlimited-handshakes.md)
 - [A site that started on rolled-back or empty disks ran tasks twice](bug-unmarked-rollback.md)
 - [A restarted origin refused its first requests beside a healthy site](bug-unmeasured-candidates.md)
