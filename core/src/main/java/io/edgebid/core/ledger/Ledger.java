@@ -199,7 +199,7 @@ public final class Ledger {
             case REMOVE_LATE_RESULT_EXECUTION_ID -> removeLateResult(record.getRemoveLateResultExecutionId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
-            case CHANGE_NOT_SET ->
+            case PUT_RELAYED_RESULT, REMOVE_RELAYED_RESULT_ID, CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
     }
