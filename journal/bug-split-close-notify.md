@@ -14,12 +14,13 @@ The node recognized the alert only within one read.
 
 It keeps the last 40 bytes of the input, and withholds the part that completes an alert. Withholding a partial header would also delay one request in 256.
 
-An alert with other padding than that of OpenSSL or the JDK is still not recognized: it looks like any other record.
+An alert with other padding than that of OpenSSL or the JDK looks like any other record, and still lost the answer. So the node now recognizes nothing:
+while a response is due, it withholds the last byte of the input, and a FIN behind it. A pipelined request that lacks its last byte keeps its arrival time.
 
 ## Test
 
-`HttpConformanceTest.answersATlsConnectionWhoseCloseNotifyArrivesInParts`.
+`HttpConformanceTest.answersATlsConnectionWhoseCloseNotifyArrivesInParts`, and `CloseNotifyDelayHandlerTest` for padding.
 
 ## Cost
 
-40 bytes for each HTTP/1.1 connection with TLS.
+One more call of the TLS engine for each read of an HTTP/1.1 connection.

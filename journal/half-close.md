@@ -24,5 +24,5 @@ That was not enough for an installed city. A FIN alone worked, but a client that
 | Frame all records, and withhold input while a response is due | Not built: it needs a bounded buffer, and changes how pipelining is limited and timed. |
 | Withhold only a trailing record of the alert's size (chosen) | Two comparisons per read. |
 
-The first version knew one size, 19 bytes, and failed with a Java client: the JDK pads every record with 16 bytes. A
-client with other padding still loses its answer as before. [An alert in two reads](bug-split-close-notify.md) was fixed later.
+The first version knew one size, 19 bytes, and failed with a Java client: the JDK pads every record with 16 bytes. Other
+padding, and an alert in two reads, were [fixed later](bug-split-close-notify.md).

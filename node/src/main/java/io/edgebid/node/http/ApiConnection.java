@@ -61,12 +61,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final ApiServer.Limits limits;
     private final ResponseQueue responses;
+    private final InputClock clock;
 
     /** Null between requests, and while the body of a rejected request is discarded. */
     private @Nullable PartialRequest partialRequest;
-
-    /** A complete request of a stall's backlog, until it is known whether more input follows it. */
-    private @Nullable PartialRequest undatedRequest;
 
     private @Nullable Future<?> requestTimer;
     private int headerCount;
@@ -74,15 +72,17 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The last response is queued, so further input is discarded. */
     private boolean closing;
 
-    ApiConnection(ApiServer server, Channel channel, ApiServer.Limits limits) {
+    ApiConnection(ApiServer server, Channel channel, ApiServer.Limits limits, InputClock clock) {
         super(HttpObject.class);
         this.server = server;
         this.channel = channel;
         this.limits = limits;
+        this.clock = clock;
         this.responses = new ResponseQueue(server, channel);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (channel.pipeline().get(SslHandler.class) != null) {
-            channel.pipeline().addFirst(new CloseNotifyDelayHandler(responses));
+        ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+        if (tls != null) {
+            channel.pipeline().addBefore(tls.name(), null, new CloseNotifyDelayHandler(responses, clock));
         }
         channel.pipeline()
                 .addLast(
@@ -100,7 +100,6 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-        releaseUndatedRequest(/* followed= */ true);
         if (closing) {
             return;
         }
@@ -120,7 +119,6 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Starts the timer only when a read ends inside a request, so that the usual request needs none. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        releaseUndatedRequest(/* followed= */ receivingRequest);
         if (receivingRequest && requestTimer == null) {
             server.limitBuffering(channel);
             requestTimer = context.executor()
@@ -160,7 +158,6 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void endInput() {
-        releaseUndatedRequest(/* followed= */ receivingRequest);
         if (partialRequest != null && !closing) {
             sendLastResponse(ProblemType.INVALID_REQUEST.createProblem("the connection ended inside the request body"));
         }
@@ -218,21 +215,10 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         partialRequest = null;
         receivingRequest = false;
         cancelRequestTimer();
-        undatedRequest = received;
-        if (!server.isReadingBacklog()) {
-            releaseUndatedRequest(/* followed= */ false);
-        }
-    }
-
-    private void releaseUndatedRequest(boolean followed) {
-        PartialRequest received = undatedRequest;
-        undatedRequest = null;
         if (received != null) {
-            long latestNanos = ApiRequest.readArrivalNanos(channel);
             addExchange(
                     received.head(),
-                    received.request()
-                            .createHandler(followed ? server.findEarliestArrivalNanos(latestNanos) : latestNanos));
+                    received.request().createHandler(clock.getArrival().nanos()));
         }
     }
 
@@ -271,7 +257,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
             pipeline.remove(CloseNotifyDelayHandler.class);
         }
         pipeline.remove(this).remove(HttpResponseEncoder.class);
-        var _ = new Http2ApiConnection(server, channel, limits);
+        var _ = new Http2ApiConnection(server, channel, limits, clock);
         pipeline.remove(decoder);
     }
 

@@ -8,8 +8,6 @@ import io.edgebid.api.ApiHeaders;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.Json;
-import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -53,17 +51,6 @@ public final class ApiRequest {
                 .charset(ISO_8859_1)
                 .semicolonIsNormalChar(true)
                 .build(uri);
-    }
-
-    /**
-     * Returns when the kernel last received data on {@code channel}, to within its timer tick. After a pause, that is
-     * well before the node reads the data.
-     */
-    static long readArrivalNanos(Channel channel) {
-        long queuedMs = channel instanceof EpollSocketChannel socket && socket.isActive()
-                ? socket.tcpInfo().lastDataRecv()
-                : 0;
-        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(queuedMs);
     }
 
     /** Returns the result of {@code parser}, whose argument errors are the client's and not the node's. */

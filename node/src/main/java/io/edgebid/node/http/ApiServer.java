@@ -141,7 +141,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
         }
         // The kernel would otherwise queue megabytes for a client that does not read.
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) ResponseStream.MAX_UNSENT_BYTES);
-        ApiConnection connection = new ApiConnection(this, channel, limits);
+        ApiConnection connection = new ApiConnection(this, channel, limits, new InputClock(stalls, channel));
         if (connectionCount >= limits.maxConnectionCount()) {
             connection.abortConnection(ProblemType.TOO_MANY_CONNECTIONS.createProblem(
                     "a node accepts at most " + limits.maxConnectionCount() + " connections"));
@@ -192,15 +192,6 @@ public final class ApiServer extends ChannelInitializer<Channel> {
                     .add(digest);
         }
         return role;
-    }
-
-    /** Returns the earliest time at which a request that is followed by more input may have arrived. */
-    long findEarliestArrivalNanos(long latestArrivalNanos) {
-        return Math.min(latestArrivalNanos, stalls.findStallStart().orElse(latestArrivalNanos));
-    }
-
-    boolean isReadingBacklog() {
-        return stalls.findStallStart().isPresent();
     }
 
     NodeStatus getStatus() {

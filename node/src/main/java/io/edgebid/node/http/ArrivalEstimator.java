@@ -41,12 +41,12 @@ final class ArrivalEstimator {
         hasSample = true;
     }
 
-    boolean isMonotonic() {
-        return monotonic;
+    boolean canEstimate() {
+        return monotonic && hasSample;
     }
 
-    /** Every request of the same read must have been recorded first. */
+    /** Requires {@link #canEstimate}. The requests of the same read must have been recorded first. */
     long estimateArrivalNanos(long sentMs) {
-        return monotonic ? TimeUnit.MILLISECONDS.toNanos(sentMs) + offsetNanos : sampleNanos;
+        return TimeUnit.MILLISECONDS.toNanos(sentMs) + offsetNanos;
     }
 }

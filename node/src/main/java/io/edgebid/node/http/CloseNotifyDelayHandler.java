@@ -1,93 +1,84 @@
 package io.edgebid.node.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.nio.ByteBuffer;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds a client's {@code close_notify} from the TLS handler while responses are due. In TLS 1.3 that alert closes
  * only the client's direction, but Netty's OpenSSL engine closes both.
  *
- * <p>The alert is encrypted, so it is recognized by its size. Data of that size is only delayed. Of an alert that arrives
- * in parts, only the last is withheld, without which the TLS handler cannot read it.
+ * <p>The alert is encrypted and may be padded, so it looks like any record. But nothing follows it, and the TLS handler
+ * cannot read it without its last byte. A pipelined request that lacks that byte would have waited for its turn anyway.
  */
 final class CloseNotifyDelayHandler extends ChannelInboundHandlerAdapter {
-    private static final int HEADER_BYTES = 5;
-    /** The content type "application data" and the legacy version, with which every encrypted record starts. */
-    private static final int HEADER_PREFIX = 0x170303;
-    /** The alert's 2 bytes, its content type and a tag of 16; and the same with the JDK's padding of 16. */
-    private static final int[] PAYLOAD_SIZES = {19, 35};
+    private record LastByte(byte value, InputClock.Arrival arrival) {}
 
     private final ResponseQueue responses;
-    /** The last bytes of the input so far, as many as the largest alert has. */
-    private final ByteBuffer tail = ByteBuffer.allocate(HEADER_BYTES + PAYLOAD_SIZES[PAYLOAD_SIZES.length - 1]);
+    private final InputClock clock;
+    private @Nullable LastByte withheldByte;
+    /** The end of the input must not overtake {@link #withheldByte}. */
+    private boolean shutdownWithheld;
 
-    private byte @Nullable [] withheldRecord;
-
-    CloseNotifyDelayHandler(ResponseQueue responses) {
+    CloseNotifyDelayHandler(ResponseQueue responses, InputClock clock) {
         this.responses = responses;
+        this.clock = clock;
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        responses.onEmpty(() -> {
-            if (withheldRecord != null) {
+        responses.onNoResponseDue(() -> {
+            if (withheldByte != null) {
                 // As a task of its own, since the last response may complete inside the TLS handler.
-                context.executor().execute(() -> forwardIfNoResponseIsDue(context));
+                context.executor().execute(() -> resumeInput(context));
             }
         });
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        forwardWithheldRecord(context);
         ByteBuf input = (ByteBuf) message;
-        appendToTail(input);
-        int alertBytes = findTrailingAlertBytes();
-        if (alertBytes == 0) {
-            context.fireChannelRead(input);
+        if (!input.isReadable()) {
+            input.release();
             return;
         }
-        int recordIndex = Math.max(input.readerIndex(), input.writerIndex() - alertBytes);
-        withheldRecord = ByteBufUtil.getBytes(input, recordIndex, input.writerIndex() - recordIndex);
-        context.fireChannelRead(input.writerIndex(recordIndex));
-        forwardIfNoResponseIsDue(context);
+        int lastIndex = input.writerIndex() - 1;
+        LastByte lastByte = new LastByte(input.getByte(lastIndex), clock.getArrival());
+        forwardWithheldByte(context);
+        clock.forwardInput(context, input.writerIndex(lastIndex), lastByte.arrival());
+        withheldByte = lastByte;
+        if (!responses.isResponseDue()) {
+            forwardWithheldByte(context);
+        }
     }
 
-    private void appendToTail(ByteBuf input) {
-        byte[] bytes = tail.array();
-        int addedCount = Math.min(input.readableBytes(), bytes.length);
-        System.arraycopy(bytes, addedCount, bytes, 0, bytes.length - addedCount);
-        input.getBytes(input.writerIndex() - addedCount, bytes, bytes.length - addedCount, addedCount);
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent && withheldByte != null) {
+            shutdownWithheld = true;
+        } else {
+            context.fireUserEventTriggered(event);
+        }
     }
 
-    /** Returns the length of the record that ends the input if it may be an alert, and otherwise 0. */
-    private int findTrailingAlertBytes() {
-        for (int size : PAYLOAD_SIZES) {
-            int index = tail.capacity() - size - HEADER_BYTES;
-            if (tail.getInt(index) >>> Byte.SIZE == HEADER_PREFIX && tail.getShort(index + 3) == size) {
-                return HEADER_BYTES + size;
+    private void resumeInput(ChannelHandlerContext context) {
+        if (withheldByte != null && !responses.isResponseDue()) {
+            forwardWithheldByte(context);
+            context.fireChannelReadComplete();
+            if (shutdownWithheld) {
+                context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
             }
         }
-        return 0;
     }
 
-    private void forwardIfNoResponseIsDue(ChannelHandlerContext context) {
-        if (withheldRecord != null && responses.size() == 0) {
-            forwardWithheldRecord(context);
-            context.fireChannelReadComplete();
-        }
-    }
-
-    private void forwardWithheldRecord(ChannelHandlerContext context) {
-        byte[] tlsRecord = withheldRecord;
-        withheldRecord = null;
-        if (tlsRecord != null && context.channel().isActive()) {
-            context.fireChannelRead(Unpooled.wrappedBuffer(tlsRecord));
+    private void forwardWithheldByte(ChannelHandlerContext context) {
+        LastByte lastByte = withheldByte;
+        withheldByte = null;
+        if (lastByte != null && context.channel().isActive()) {
+            clock.forwardInput(context, Unpooled.wrappedBuffer(new byte[] {lastByte.value()}), lastByte.arrival());
         }
     }
 }

@@ -61,6 +61,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
     private final ApiServer server;
     private final Channel channel;
     private final ApiServer.Limits limits;
+    private final InputClock clock;
     private final Http2Connection connection = new DefaultHttp2Connection(/* server= */ true);
     private final Http2Connection.PropertyKey requestKey = connection.newKey();
     private final Http2ConnectionHandler codec;
@@ -68,13 +69,13 @@ final class Http2ApiConnection extends Http2EventAdapter {
     /** In order of arrival. */
     private final SequencedSet<StreamRequest> incompleteRequests = new LinkedHashSet<>();
     /** Those that the current read has completed or rejected. */
-    private final List<StreamRequest> receivedRequests = new ArrayList<>();
+    private final List<ReceivedRequest> receivedRequests = new ArrayList<>();
 
     private long bufferedBytes;
     private boolean authenticated;
     private boolean timerScheduled;
-    /** The kernel's time of the latest data is then not that of the last received request. */
-    private boolean hasLaterFrame;
+
+    private record ReceivedRequest(StreamRequest stream, InputClock.Arrival arrival) {}
 
     private static final class StreamRequest {
         final IncomingRequest request;
@@ -90,10 +91,11 @@ final class Http2ApiConnection extends Http2EventAdapter {
     }
 
     /** Appends its handlers to the pipeline of {@code channel}, whose next input must be the client's preface. */
-    Http2ApiConnection(ApiServer server, Channel channel, ApiServer.Limits limits) {
+    Http2ApiConnection(ApiServer server, Channel channel, ApiServer.Limits limits, InputClock clock) {
         this.server = server;
         this.channel = channel;
         this.limits = limits;
+        this.clock = clock;
         // The default distributor maintains a tree of priorities, which RFC 9113 deprecates.
         connection
                 .remote()
@@ -134,7 +136,6 @@ final class Http2ApiConnection extends Http2EventAdapter {
                 addReceivedRequest(current);
                 return;
             }
-            hasLaterFrame = true;
             incompleteRequests.add(current);
             if (headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, /* caseInsensitive= */ true)) {
                 Http2Headers interim = new DefaultHttp2Headers().status(HttpResponseStatus.CONTINUE.codeAsText());
@@ -160,18 +161,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
     }
 
     @Override
-    public void onPingRead(ChannelHandlerContext context, long data) {
-        hasLaterFrame = true;
-    }
-
-    @Override
-    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-        hasLaterFrame = true;
-    }
-
-    @Override
     public void onGoAwayRead(ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
-        hasLaterFrame = true;
         if (errorCode != Http2Error.NO_ERROR.code()) {
             var _ = channel.close();
         }
@@ -258,8 +248,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
     }
 
     private void addReceivedRequest(StreamRequest current) {
-        receivedRequests.add(current);
-        hasLaterFrame = false;
+        receivedRequests.add(new ReceivedRequest(current, clock.getArrival()));
     }
 
     private boolean removeIncompleteRequest(StreamRequest current) {
@@ -283,21 +272,25 @@ final class Http2ApiConnection extends Http2EventAdapter {
         if (receivedRequests.isEmpty()) {
             return;
         }
-        List<StreamRequest> batch = List.copyOf(receivedRequests);
+        List<ReceivedRequest> batch = List.copyOf(receivedRequests);
         receivedRequests.clear();
-        long latestArrivalNanos = ApiRequest.readArrivalNanos(channel);
-        for (StreamRequest current : batch) {
-            if (current.sentMs != UNKNOWN_SEND_TIME) {
-                arrivalEstimator.recordRequest(current.sentMs, latestArrivalNanos);
+        long latestArrivalNanos = clock.readLatestArrivalNanos();
+        for (ReceivedRequest received : batch) {
+            if (received.stream().sentMs != UNKNOWN_SEND_TIME
+                    && received.arrival().measured()) {
+                arrivalEstimator.recordRequest(received.stream().sentMs, latestArrivalNanos);
             }
         }
-        long earliestArrivalNanos = server.findEarliestArrivalNanos(latestArrivalNanos);
-        for (StreamRequest current : batch) {
+        for (ReceivedRequest received : batch) {
+            StreamRequest current = received.stream();
             // The client of a closed connection or stream has given up, perhaps during a pause of this node.
             if (!current.exchange.isClosed() && !connection.goAwaySent()) {
-                long arrivalNanos = current.sentMs != UNKNOWN_SEND_TIME && arrivalEstimator.isMonotonic()
-                        ? arrivalEstimator.estimateArrivalNanos(current.sentMs)
-                        : current.equals(batch.getLast()) && !hasLaterFrame ? latestArrivalNanos : earliestArrivalNanos;
+                long arrivalNanos = received.arrival().nanos();
+                if (current.sentMs != UNKNOWN_SEND_TIME && arrivalEstimator.canEstimate()) {
+                    arrivalNanos = Math.min(
+                            arrivalEstimator.estimateArrivalNanos(current.sentMs),
+                            received.arrival().measured() ? arrivalNanos : latestArrivalNanos);
+                }
                 Responder.runHandler(current.request.createHandler(arrivalNanos), server, current.exchange);
             }
         }

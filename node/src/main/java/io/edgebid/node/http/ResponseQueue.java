@@ -35,7 +35,7 @@ final class ResponseQueue {
     private final ApiServer server;
     private final Channel channel;
     private final Queue<Exchange> exchanges = new ArrayDeque<>(1);
-    private Runnable emptyCallback = () -> {};
+    private Runnable noResponseDueCallback = () -> {};
     private boolean inputEnded;
     private boolean outputEnded;
 
@@ -55,15 +55,19 @@ final class ResponseQueue {
         }
     }
 
+    boolean isResponseDue() {
+        return !exchanges.isEmpty() && !outputEnded;
+    }
+
     /** Sets what runs whenever the last due response has been written to a connection that stays open. */
-    void onEmpty(Runnable callback) {
-        emptyCallback = callback;
+    void onNoResponseDue(Runnable callback) {
+        noResponseDueCallback = callback;
     }
 
     /** The client sends nothing more, but may still read. Closes the connection once no response is due. */
     void endInput() {
         inputEnded = true;
-        if (exchanges.isEmpty() || outputEnded) {
+        if (!isResponseDue()) {
             var _ = channel.close();
         }
     }
@@ -76,7 +80,7 @@ final class ResponseQueue {
             } else if (inputEnded) {
                 var _ = channel.close();
             } else {
-                emptyCallback.run();
+                noResponseDueCallback.run();
             }
         } else if (written && !inputEnded && channel instanceof DuplexChannel socket) {
             outputEnded = true;
@@ -85,6 +89,7 @@ final class ResponseQueue {
             (tls == null ? channel.newSucceededFuture() : tls.closeOutbound()).addListener(_ -> {
                 var _ = socket.shutdownOutput();
             });
+            noResponseDueCallback.run();
         } else {
             var _ = channel.close();
         }

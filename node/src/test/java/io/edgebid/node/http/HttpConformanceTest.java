@@ -73,6 +73,35 @@ class HttpConformanceTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Connection: close", "Connection: keep-alive"})
+    void answersPipelinedTlsRecordsBeforeAFinAndReleasesTheConnection(String header) throws Exception {
+        server.firstReplyDelayMs = 300;
+        connection.close();
+        try (TestConnection secured = server.openTlsConnection()) {
+            secured.sendText(OFFLOAD).sendText(formatRequest("POST /v1/tasks/a/offload", "", header));
+            secured.shutdownTcpOutput();
+
+            assertThat(secured.readResponse().status()).isEqualTo(200);
+            assertThat(secured.readResponse().status()).isEqualTo(200);
+            server.waitUntilNoConnections();
+        }
+    }
+
+    @Test
+    void releasesATlsConnectionThatEndsBehindItsLastRequest() throws Exception {
+        server.firstReplyDelayMs = 300;
+        connection.close();
+        try (TestConnection secured = server.openTlsConnection()) {
+            secured.sendText(formatRequest("POST /v1/tasks/a/offload", "", "Connection: close"))
+                    .shutdownOutput()
+                    .shutdownTcpOutput();
+
+            assertThat(secured.readResponse().status()).isEqualTo(200);
+            server.waitUntilNoConnections();
+        }
+    }
+
     @Test
     void receivesTlsRecordsOfTheSizeOfCloseNotify() throws Exception {
         server.firstReplyDelayMs = 100;

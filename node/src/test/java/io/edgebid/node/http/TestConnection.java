@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 
 /** A raw socket, which can send what an HTTP client library would reject. */
 final class TestConnection implements AutoCloseable {
@@ -60,6 +61,11 @@ final class TestConnection implements AutoCloseable {
     TestConnection splitWritesAt(int index) {
         splitIndex = index;
         return this;
+    }
+
+    /** In TLS 1.3, a second handshake is a key update. */
+    void updateTlsKey() throws IOException {
+        ((SSLSocket) socket).startHandshake();
     }
 
     void shutdownTcpOutput() throws IOException {
