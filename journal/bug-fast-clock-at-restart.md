@@ -10,3 +10,4 @@ unless the clock was ahead by more than the time since that reconciliation. A fi
 `ReconciliationTest.restoreRaisesTheTokensOfARestartWithAFastWallClock` shows it.
 
 The cost: tokens fall if disks are rolled back to before a restore, without the mark, and no other site reports that. No rule can keep both, since that start must be above an earlier restore, and below a later one with a slower clock.
+`RollbackTest.tokensRiseThroughARollbackAcrossARestoreThatNoSiteReports` is expected to fail for that. With a site that reports the rollback, the tokens rise.

@@ -9,4 +9,11 @@ That needs every nonce that a peer hears to be committed. Envelopes had carried 
 
 `RollbackTest.secondStartDoesNotHideARollback` and `nonceThatNeverCommitsIsNotTakenForARollback` show both.
 
-A peer still keeps only the highest earlier position. If it hears the first start, which dies before it has stored the reply, that peer no longer reports the rollback.
+## A start that heard no reply
+
+Found by the model that wrote that fix, by reading. A peer kept only the highest earlier position. If it heard the first start, which died before it had stored the reply, that start's position replaced the lost one, and the task ran twice.
+
+A peer now keeps one position for each earlier group, and sends them all until the current group echoes such an envelope. A leader that finds a loss echoes nothing, so the echo needs no field of its own.
+Past 512 bytes, about 25 groups, it keeps the oldest ones and the newest. Envelopes are now shorter once the check is done.
+
+`RollbackTest.startsThatHearNoReplyDoNotHideARollback` fails without it.

@@ -41,6 +41,12 @@ An origin that hears no site that remembers the lost entries. Take two runs in w
 It must act alike in both. If it restarts its tasks, one runs twice in the second run. If it waits, no site without an uplink survives a power cut, which is the more common case by far,
 and the mark covers the other. A peer also forgets the positions when it restarts as a whole itself.
 
+Sites of release 0.4.0 take no part. Their ledgers have no positions, and they echo only the term that they heard last, which a restart exceeds by 64 on rolled-back disks too. So nothing in their messages
+tells the two runs apart before the host is heard. Two tests of `RollbackTest` are expected to fail for that.
+
+A model suspected that a failover skips part of the wait, since a leader is ready once its candidates are measured. That is ruled out. Up to 129 sites, all are candidates, and a silent one counts only after the same 3 s.
+In a simulated city of 130, the leader was ready after 9.3 s, since it probes at most 24 sites per tick. `RollbackTest.failoverSkipsNoneOfTheWaitForASilentPeer` covers the smaller city.
+
 ## Test
 
 `RollbackTest`, whose `originThatIsCutOffStartsNothingBesideATaskThatHasMoved` is expected to fail; `WitnessRepairTest.witnessThatLostItsDisksRenewsNoLeaseThatItHadRevoked`;
@@ -50,4 +56,4 @@ and the mark covers the other. A peer also forgets the positions when it restart
 
 - After a restart of a whole site, which includes each restart of a site of one node, its tasks start up to 3 s later if another site is unreachable, or if the city has over 129 sites.
 - Its guests restart only while their origin is reachable, and it is a witness again only for origins that have heard it since.
-- About 20 to 40 bytes per envelope.
+- About 20 bytes per envelope.

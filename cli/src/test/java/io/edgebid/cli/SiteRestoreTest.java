@@ -10,6 +10,7 @@ import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
+import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.install.FileTrees;
 import io.edgebid.node.config.TokenFile.Role;
 import java.io.IOException;
@@ -52,8 +53,13 @@ class SiteRestoreTest {
         stopSite();
         Files.createDirectory(directory.resolve("backup"));
         copyMachines("data", "backup", MACHINES);
+        long minEpoch = GroupEpochs.countTicks(System.currentTimeMillis()) / 2 + 1;
         startSite();
-        assertThat(recordFencingToken()).isGreaterThan(10_001);
+        long restartToken = recordFencingToken();
+        assertThat(restartToken / 10_000)
+                .as("the epoch of a restart, which is half that of a restore")
+                .isBetween(minEpoch, GroupEpochs.countTicks(System.currentTimeMillis()) / 2 + 1);
+        assertThat(restartToken % 10_000).isOne();
         for (int node = 0; node < MACHINES.size(); node++) {
             assertThat(city.getConfigFile(node).resolveSibling("command.log"))
                     .content()

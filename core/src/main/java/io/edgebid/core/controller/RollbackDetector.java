@@ -50,9 +50,10 @@ final class RollbackDetector {
     }
 
     void handleEnvelope(String site, SiteEnvelope envelope) {
-        if (ledger.getGroupNonce() != 0
+        if (envelope.getUncheckedPositionsCount() > 0
+                && ledger.getGroupNonce() != 0
                 && !ledger.mayLackEntries()
-                && ledger.lacksPosition(envelope.getEarlierPosition())) {
+                && envelope.getUncheckedPositionsList().stream().anyMatch(ledger::lacksPosition)) {
             detected = true;
             context.setReconciling(true);
             context.write(LedgerRecord.newBuilder().setPutRollbackDetected(true));

@@ -43,8 +43,10 @@ public final class EnvelopeRouter {
         long previousTerm = peer.getLatestTime().getTerm();
         int previousLeader = peer.getLeader();
         boolean newer = peer.update(envelope, arrivalNanos);
+        peer.getPositions().recordPosition(envelope.getPosition(), context.getNowNanos());
         LeaderTime echo = envelope.getEcho();
         if (echo.getTerm() == context.getLedger().getTerm() && echo.getNanos() <= context.getNowNanos()) {
+            peer.getPositions().recordEcho(echo.getNanos());
             long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
             if (peer.acknowledge(echo.getNanos())
                     && peer.getRtt().isMeasured()
@@ -153,8 +155,8 @@ public final class EnvelopeRouter {
         if (peer.getReceiptNanos() != Timing.NEVER) {
             envelope.setEcho(peer.getLatestTime()).setEchoDelayNanos(context.getAge(peer.getReceiptNanos()));
         }
-        if (peer.getPositions().getEarlier().getTerm() != 0) {
-            envelope.setEarlierPosition(peer.getPositions().getEarlier());
+        if (!peer.getPositions().getUnchecked().isEmpty()) {
+            envelope.addAllUncheckedPositions(peer.getPositions().getUnchecked());
         }
         envelope.setSequenceNumber(peer.takeSequenceNumber()).setGapSeen(peer.hasRecentGap(context.getNowNanos()));
         sink.send(

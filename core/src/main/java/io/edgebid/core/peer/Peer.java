@@ -116,8 +116,8 @@ public final class Peer {
 
     /** Takes the positions that an earlier leader of this site has heard. */
     void inheritPositions(PeerSummary summary) {
-        positions.recordPosition(summary.getEarlierPosition());
-        positions.recordPosition(summary.getPosition());
+        summary.getUncheckedPositionsList().forEach(position -> positions.recordPosition(position, Timing.NEVER));
+        positions.recordPosition(summary.getPosition(), Timing.NEVER);
         groupNonce = summary.getPosition().getGroupNonce();
     }
 
@@ -187,7 +187,6 @@ public final class Peer {
 
     /** Takes the routing and load from the envelope, unless a newer one has arrived. Returns whether it did. */
     boolean update(SiteEnvelope envelope, long nowNanos) {
-        positions.recordPosition(envelope.getPosition());
         LeaderTime sent = envelope.getSent();
         boolean newer = nowNanos - receiptNanos > LEADER_RETENTION
                 || (sent.getTerm() == latestTime.getTerm()

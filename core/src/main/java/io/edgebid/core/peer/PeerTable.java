@@ -107,7 +107,7 @@ public final class PeerTable {
                         .addAllRttSamplesMicros(peer.getRtt().exportWindowMicros())
                         .setFormatVersion(peer.getFormatVersion())
                         .setPosition(peer.getPositions().getCurrent())
-                        .setEarlierPosition(peer.getPositions().getEarlier())
+                        .addAllUncheckedPositions(peer.getPositions().getUnchecked())
                         .setCandidate(candidateSet.contains(peer))
                         .build())
                 .toList();

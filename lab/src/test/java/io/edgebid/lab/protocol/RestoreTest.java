@@ -14,6 +14,8 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreTest {
     private static final String RESTORED = "restored";
     private static final List<String> SITES = List.of(RESTORED, "b", "c");
+    private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
 
     private final Map<String, String> originsByTask = new LinkedHashMap<>();
     private CityFixture city;
@@ -117,10 +120,17 @@ class RestoreTest {
         CityFixture.FrameCapture notices =
                 city.recordFrames(sent -> sent.frame().getLeaderNotice().getReconciling());
 
+        long minToken = computeRestartToken();
         city.listNodes(RESTORED).forEach(node -> node.restart(DiskState.INTACT));
         voter.restoreBackup();
+        city.runUntil(() -> city.getSimulation().findLeader(RESTORED).isPresent(), 15_000);
+        long maxToken = computeRestartToken();
         city.advanceMillis(15_000);
 
+        assertThat(city.getTask(RESTORED, "later").getFencingToken())
+                .as("the first token of a restart, which is half that of a restore")
+                .isBetween(minToken, maxToken)
+                .matches(token -> token % 10_000 == 1);
         assertThat(notices.listFrames()).as("notices of a restore").isEmpty();
         assertThat(city.listExecutions("later")).hasSize(2);
         assertThat(city.listRunningSites("later")).containsExactly(RESTORED);
@@ -163,6 +173,13 @@ class RestoreTest {
         assertThat(city.listRunningSites("from-b")).hasSize(1);
         assertThat(city.listRunningSites("from-" + RESTORED)).hasSize(backupHasTasks ? 1 : 0);
         List.of("from-b", "from-" + RESTORED).forEach(this::assertTokensRise);
+    }
+
+    /** Returns the first token of the epoch after a restart now: one epoch for each 20 ms since 2020. */
+    private long computeRestartToken() {
+        Duration sinceOrigin = Duration.between(Instant.parse("2020-01-01T00:00:00Z"), START_TIME)
+                .plusMillis((long) city.getTimeMillis());
+        return (sinceOrigin.toMillis() / 20 + 1) * 10_000 + 1;
     }
 
     private void startCity(int seed) {

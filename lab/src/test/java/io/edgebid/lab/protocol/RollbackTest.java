@@ -2,18 +2,25 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.lab.protocol.AbstractCheckpointTest.readResultCount;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.Frame;
+import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.StateRecorder;
+import io.edgebid.lab.simulation.Transmission;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -106,6 +113,133 @@ class RollbackTest extends AbstractRepairTest {
         city.advanceMillis(15_000);
 
         assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    /** The witness hears each of those groups of voters, which die before its reply arrives. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "40, false"})
+    void startsThatHearNoReplyDoNotHideARollback(int startCount, boolean witnessFailsOver) {
+        moveTaskAfterSnapshot();
+        city.cutLink(ORIGIN, HOST);
+        CityFixture.FrameCapture replies = city.interceptFrames(isTo(ORIGIN).and(sent -> !sent.isLocal()));
+        for (int index = 0; index < startCount; index++) {
+            restartSite(ORIGIN, index == 0 ? DiskState.STALE : DiskState.INTACT);
+            city.advanceMillis(2000);
+        }
+        stopSite(ORIGIN);
+        if (witnessFailsOver) {
+            city.getLeader(WITNESS).restart(DiskState.INTACT);
+            city.advanceMillis(2000);
+        }
+        replies.stopCapture();
+
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    void peersStopSendingThePositionsThatTheSiteHasChecked() {
+        startCity(WITNESS);
+        submitToHost();
+        Predicate<Transmission> hasPositions =
+                sent -> sent.frame().getEnvelope().getUncheckedPositionsCount() > 0;
+        CityFixture.FrameCapture early = city.recordFrames(hasPositions);
+        restartSite(ORIGIN);
+        city.advanceMillis(8000);
+
+        CityFixture.FrameCapture late = city.recordFrames(hasPositions);
+        city.advanceMillis(8000);
+
+        assertThat(early.listFrames()).isNotEmpty();
+        assertThat(late.listFrames()).isEmpty();
+    }
+
+    /** The other peer has replied and is measured by then. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1000, 1800, 2400, 2700})
+    void failoverSkipsNoneOfTheWaitForASilentPeer(int failoverMillis) {
+        startCity(WITNESS);
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.cutLink(ORIGIN, WITNESS);
+        stopSite(ORIGIN);
+
+        restartSite(ORIGIN);
+        city.runUntil(() -> city.getSimulation().findLeader(ORIGIN).isPresent(), 3000);
+        CityFixture.FrameCapture assignments =
+                city.recordFrames(sent -> sent.frame().getWorkerCommand().getStartsCount() > 0);
+        city.advanceMillis(failoverMillis);
+        city.getLeader(ORIGIN).restart(DiskState.INTACT);
+        city.advanceMillis(2950 - failoverMillis);
+
+        assertThat(assignments.listFrames()).isEmpty();
+        assignments.awaitFrame();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a ledger of release 0.4.0 has no positions that other sites could report",
+            withExceptions = AssertionError.class)
+    void originOfRelease04StartsNothingBesideATaskThatHasMoved() {
+        city = CityFixture.builder()
+                .addSites(ORIGIN, HOST)
+                .addSite(WITNESS, 3, 0)
+                .limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5 - 1)
+                .startCity();
+        offloadTaskAfterSnapshot();
+        city.cutLink(ORIGIN, HOST);
+
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a peer of release 0.4.0 reports no positions",
+            withExceptions = AssertionError.class)
+    void originWithAWitnessOfRelease04StartsNothingBesideATaskThatHasMoved() {
+        moveTaskAfterSnapshot();
+        city.cutLink(ORIGIN, HOST);
+        city.interceptFrames(sent -> {
+            if (!sent.sender().site().equals(WITNESS) || !sent.frame().hasEnvelope()) {
+                return false;
+            }
+            Frame.Builder frame = sent.frame().toBuilder();
+            frame.getEnvelopeBuilder().clearUncheckedPositions();
+            city.getSimulation()
+                    .getNetwork()
+                    .deliverFrame(new Transmission(sent.sender(), sent.receiver(), frame.build()));
+            return true;
+        });
+
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+    }
+
+    @Test
+    void tokensRiseThroughARollbackAcrossARestore() throws IOException {
+        startCity(WITNESS);
+
+        rollBackAcrossARestore();
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN, ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a restart stays below every later restore, and so below one that it has forgotten",
+            withExceptions = AssertionError.class)
+    void tokensRiseThroughARollbackAcrossARestoreThatNoSiteReports() throws IOException {
+        city = CityFixture.builder().addSites(ORIGIN).startCity();
+
+        rollBackAcrossARestore();
+
+        assertThat(city.listExecutions(TASK)).map(Execution::fencingToken).isSorted();
     }
 
     /** The first leader's entries reach no follower, while its envelopes reach the other sites. */
@@ -305,8 +439,22 @@ class RollbackTest extends AbstractRepairTest {
         assertExecutionsInTurn(ORIGIN, HOST, ORIGIN, HOST);
     }
 
+    private void rollBackAcrossARestore() throws IOException {
+        city.submitTask(ORIGIN, createTask(TASK));
+        city.advanceMillis(2000);
+        takeSnapshot(ORIGIN);
+        restoreSite(ORIGIN);
+        city.advanceMillis(15_000);
+        restartSite(ORIGIN, DiskState.STALE);
+        city.advanceMillis(15_000);
+    }
+
     private void moveTaskAfterSnapshot() {
         startCity(WITNESS);
+        offloadTaskAfterSnapshot();
+    }
+
+    private void offloadTaskAfterSnapshot() {
         city.submitTask(ORIGIN, createTask(TASK));
         city.advanceMillis(2000);
         takeSnapshot(ORIGIN);
