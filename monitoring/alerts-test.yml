@@ -45,6 +45,22 @@ tests:
           - exp_labels: {site: c, severity: warning, promise: P2}
             exp_annotations: {summary: "Some tasks of site c run nowhere."}
 
+  # Short tasks come and go at both sites. A task of site a stays pending, and those of site b are pending only briefly.
+  - interval: 1m
+    input_series:
+      - {series: 'edgebid_site_tasks{site="a",state="placed"}', values: 4 5 4 5 4 5 4 5 4 5}
+      - {series: 'edgebid_site_tasks{site="a",state="pending"}', values: 1x9}
+      - {series: 'edgebid_executions{site="a",origin="a"}', values: 4 5 4 5 4 5 4 5 4 5}
+      - {series: 'edgebid_site_tasks{site="b",state="placed"}', values: 4 5 4 5 4 5 4 5 4 5}
+      - {series: 'edgebid_site_tasks{site="b",state="pending"}', values: 1 0 1 0 1 0 1 0 1 0}
+      - {series: 'edgebid_executions{site="b",origin="b"}', values: 4 5 4 5 4 5 4 5 4 5}
+    alert_rule_test:
+      - alertname: EdgebidTasksNotRunning
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {site: a, severity: warning, promise: P2}
+            exp_annotations: {summary: "Some tasks of site a run nowhere."}
+
   # The only task of an idle origin runs at one scrape of its node, and between two of the leader.
   - interval: 15s
     input_series:

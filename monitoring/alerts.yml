@@ -68,12 +68,14 @@ groups:
         annotations:
           summary: "Task {{ $labels.task }} of site {{ $labels.site }} has more than one execution."
 
+      # Tasks that come and go hide a difference of the counts, so pending tasks also count by themselves.
       - alert: EdgebidTasksNotRunning
         expr: |
           min_over_time(sum by (site) (edgebid:site:last{name="edgebid_site_tasks"})[2m:15s])
             > on (site) (
               label_replace(max_over_time(sum by (origin) (edgebid_executions)[2m:15s]), "site", "$1", "origin", "(.*)")
                 or on (site) 0 * max by (site) (edgebid:site:last{name="edgebid_site_tasks"}))
+            or max by (site) (min_over_time(edgebid:site:last{name="edgebid_site_tasks",state="pending"}[2m])) > 0
         for: 1m
         labels: {severity: warning, promise: P2}
         annotations:
