@@ -21,8 +21,21 @@ Comparing the two specs alone does not suffice: most updates change the model, a
 
 ## Cost
 
-Where only the failed version fits, it starts about 1 s later, and the task's history has two more refusals. It can still win wrongly if new room reaches it three times in a row, and other tasks take that room from the old version twice.
+Where only the failed version fits, it starts about 1 s later, and the task's history has two more refusals.
 
-**Open, found by a model that tested the fix from outside.** With ten tasks ending a second, 11 and 13 of 40 pending tasks started the broken model: a trial gives its room back,
-so one freed slot is a win for every task. `OwedUpdateTest.roomThatIsFreedSteadilyRestartsTheOldVersion` is expected to fail. Not yet tried: when the update has a winner,
-ask that site for the old version in place of the hold, and start the new one only if it declines.
+## The same under steady turnover
+
+Found by a model that tested that fix from outside. With ten tasks ending a second, 11 and 13 of 40 pending tasks started the broken model.
+
+**Cause.** A trial gives its room back, so one freed slot was a win for every task. One task's recovery took the slot, and the others' refusals counted as proof that their old version does not fit.
+Two questions at different times cannot prove that, however often they are repeated.
+
+**Fix.** The announcement of the failed version carries the old one (`preferred_spec`), and a site tests both at the same instant. It declines if it would admit the old one, which takes that room at its next try.
+The origin tests its own room likewise. It leaves the field out for a site beyond the old version's latency limit, or neither version would start there.
+The trials stay: room for a larger old version may be freed in parts.
+
+Asking the winner for the old version after releasing the hold was not built: another task can take the room in between, which is the same race.
+
+**Tests.** `OwedUpdateTest.roomThatIsFreedSteadilyRestartsTheOldVersion` fails without it, at the origin and at another site. `versionThatFailedToPrepareStartsAtASiteThatIsTooFarForTheOldOne` covers the false positive.
+
+**Cost.** Such a decline shows in the task's history as `claimed`, or at the origin as `task_busy`. A site of release 0.4.0 ignores the field, so only the trials protect the old version there.

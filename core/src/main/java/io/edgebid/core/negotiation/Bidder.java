@@ -206,6 +206,8 @@ public final class Bidder {
         TaskSpec spec = announcement.getSpec();
         return switch (capacityPolicy.admit(origin, announcement)) {
             case Admission.Declined(DeclineReason reason) -> reason;
+            case Admission.Admitted _
+            when capacityPolicy.admitsPreferredSpec(origin, announcement) -> DeclineReason.DECLINE_REASON_CLAIMED;
             case Admission.Admitted _ when isAtHoldCap(origin) -> DeclineReason.DECLINE_REASON_HELD;
             case Admission.Admitted(int machine) -> {
                 // A cold bid is awarded too. Its origin may still prefer another, and otherwise loses no round trip.

@@ -14,6 +14,7 @@ import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
@@ -55,6 +56,18 @@ public final class CapacityPolicy {
         }
         return admitOnMachines(
                 origin, terms, terms.hasMachine() ? machine -> machine == terms.getMachine() : _ -> true);
+    }
+
+    /** Returns whether the terms name a preferred version, and a recovery of that would be admitted. */
+    public boolean admitsPreferredSpec(String origin, AnnouncementOrBuilder terms) {
+        if (!terms.hasPreferredSpec()) {
+            return false;
+        }
+        Announcement.Builder recovery = Announcement.newBuilder()
+                .setSpec(terms.getPreferredSpec())
+                .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
+                .setLastResort(true);
+        return admit(origin, recovery) instanceof Admission.Admitted;
     }
 
     /** See {@link MachineSelector#computeDemand}. */

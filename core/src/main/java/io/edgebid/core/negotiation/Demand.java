@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetSite the only site that may take it; null for any
  * @param targetMachine the only machine of {@code targetSite} that may take it; null for any
  * @param failures null if no execution of the task has failed
+ * @param preferredSpec the working version, if {@code spec} may only take room that this cannot use; otherwise null
  */
 public record Demand(
         TaskSpec spec,
@@ -32,7 +33,8 @@ public record Demand(
         MoveCause cause,
         @Nullable String targetSite,
         @Nullable Integer targetMachine,
-        @Nullable FailureHistory failures) {
+        @Nullable FailureHistory failures,
+        @Nullable TaskSpec preferredSpec) {
     /** Higher priority first, then the tighter latency limit, which has fewer sites to choose from. */
     public static final Comparator<TaskSpec> URGENCY_ORDER =
             Comparator.comparingInt(TaskSpec::getPriority).reversed().thenComparingDouble(TaskSpec::getLatencyLimitMs);
@@ -56,6 +58,7 @@ public record Demand(
                 MoveCause.MOVE_CAUSE_SUBMISSION,
                 target == null ? null : target.getSite(),
                 submission.hasMachine() ? submission.getMachine() : null,
+                null,
                 null);
     }
 
@@ -76,7 +79,8 @@ public record Demand(
                 cause,
                 homeward ? origin : targetSite,
                 owed.getTarget().hasMachine() ? owed.getTarget().getMachine() : null,
-                task.hasFailures() ? task.getFailures() : null);
+                task.hasFailures() ? task.getFailures() : null,
+                null);
     }
 
     /** Returns whether neither a client nor a promise waits for a move with this cause. */
@@ -111,7 +115,22 @@ public record Demand(
     }
 
     public Demand withTargetSite(String site) {
-        return new Demand(spec, sourceSite, deadlineNanos, cause, site, targetMachine, failures);
+        return new Demand(spec, sourceSite, deadlineNanos, cause, site, targetMachine, failures, preferredSpec);
+    }
+
+    public Demand withPreferredSpec(TaskSpec workingSpec) {
+        return new Demand(
+                spec,
+                sourceSite,
+                deadlineNanos,
+                cause,
+                targetSite,
+                targetMachine,
+                failures,
+                workingSpec.toBuilder()
+                        .setBlobsRequired(spec.getBlobsRequired())
+                        .clearParameters()
+                        .build());
     }
 
     public boolean allowsSite(Site site) {
@@ -128,6 +147,9 @@ public record Demand(
                                 : spec.toBuilder().clearParameters().build())
                 .setRunning(sourceSite != null)
                 .setCause(cause);
+        if (preferredSpec != null) {
+            announcement.setPreferredSpec(preferredSpec);
+        }
         if (failures != null) {
             announcement.setFailures(failures);
         }

@@ -346,10 +346,15 @@ public final class Manager {
         }
         long timeoutNanos = 0;
         for (Peer peer : bidders) {
+            announcement.setAttemptId(context.generateId());
+            // Room at a site that is too far for the preferred version is of no use to it.
+            boolean tooFar = announcement.hasPreferredSpec()
+                    && !peer.isWithinLimit(Timing.fromLatencyLimit(
+                            announcement.getPreferredSpec().getLatencyLimitMs()));
             Offer offer = new Offer(
                     negotiation,
                     peer,
-                    announcement.setAttemptId(context.generateId()).build(),
+                    (tooFar ? announcement.clone().clearPreferredSpec() : announcement).build(),
                     context.getNowNanos());
             negotiation.offers.put(peer, offer);
             openOffersByAttemptId.put(announcement.getAttemptId(), offer);

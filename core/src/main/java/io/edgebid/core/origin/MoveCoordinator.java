@@ -197,6 +197,9 @@ public final class MoveCoordinator {
                         .build()
                 : task;
         Move move = createMove(moved, cause, null, context.getNowNanos());
+        if (move.isUpdate() && !task.hasPlacement() && task.getOwedMove().getPreparationFailed()) {
+            move = new Move(move.spec, move.demand.withPreferredSpec(task.getSpec()), null);
+        }
         move.onRefused = onRefused;
         return move;
     }
@@ -211,14 +214,16 @@ public final class MoveCoordinator {
         return taken;
     }
 
-    /** Returns whether this site now has room for the task, and if so goes on with the move. */
+    /** Returns whether this site now has room for the task, and if so goes on with the move, or ends it for the preferred version. */
     public boolean placeLocally(Move move) {
         Announcement.Builder terms = move.demand.createAnnouncement();
         // A second try follows the refusal of the other sites.
         Admission admission = capacity.admit(
                 context.getSiteId(), terms.setLastResort(terms.getLastResort() || move.localDecline != null));
         move.localDecline = admission instanceof Admission.Declined(DeclineReason reason) ? reason : null;
-        if (admission instanceof Admission.Admitted(int machine)) {
+        if (move.localDecline == null && capacity.admitsPreferredSpec(context.getSiteId(), terms)) {
+            moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
+        } else if (admission instanceof Admission.Admitted(int machine)) {
             // A task that runs nowhere is confirmed in this same transaction, so it needs no hold.
             ReservationState state = moves.getTask(move).hasPlacement()
                     ? ReservationState.RESERVATION_STATE_AWARDED

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
 class OwedUpdateTest extends AbstractUpdateTest {
@@ -50,26 +49,44 @@ class OwedUpdateTest extends AbstractUpdateTest {
     @ParameterizedTest
     @CsvSource({"new, 1024", "detector, 1024", "detector, 1000"})
     void roomThatFitsBothVersionsRestartsTheOldOne(String newModel, int newMemoryMib) {
-        assertOldVersionRestarts(newModel, newMemoryMib, 6, 570, 2000);
+        assertOldVersionRestarts(ORIGIN, newModel, newMemoryMib, 6, 570, 2000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, SPARE})
+    void roomThatIsFreedSteadilyRestartsTheOldVersion(String site) {
+        assertOldVersionRestarts(site, "new", 1024, 16, 100, 15_000);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: one freed slot counts as room for every pending task's failed version",
-            withExceptions = AssertionError.class)
-    void roomThatIsFreedSteadilyRestartsTheOldVersion() {
-        assertOldVersionRestarts("new", 1024, 16, 100, 15_000);
+    void versionThatFailedToPrepareStartsAtASiteThatIsTooFarForTheOldOne() {
+        startCity(CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(createSiteWithPolicy(HOST, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(SPARE, 1, NO_CACHE))
+                .addLink(ORIGIN, SPARE, 60));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setLatencyLimitMs(40), HOST), HOST);
+        awaitReady(TASK);
+        failPreparations(SPARE, 100);
+        assertThat(putTask(newVersion.setLatencyLimitMs(200)).getPreparing()).isTrue();
+        city.advanceMillis(1000);
+
+        city.getNode(HOST, 3).kill();
+        city.advanceMillis(12_000);
+
+        assertUpdated();
     }
 
     private void assertOldVersionRestarts(
-            String newModel, int newMemoryMib, int taskCount, int intervalMillis, int settlingMillis) {
+            String site, String newModel, int newMemoryMib, int taskCount, int intervalMillis, int settlingMillis) {
         List<String> ids = createIds(TASK, taskCount);
-        startCity(CityFixture.builder()
-                .addSite(createSiteWithPolicy(ORIGIN, taskCount, NO_CACHE))
-                .addSite(createSiteWithPolicy(HOST, taskCount, NO_CACHE)));
+        CityFixture.Builder builder = CityFixture.builder()
+                .addSite(createSiteWithPolicy(site, taskCount, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, taskCount, NO_CACHE));
+        startCity(site.equals(ORIGIN) ? builder : builder.addSite(ORIGIN, 3, 0));
         ids.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id), HOST), HOST));
         city.advanceMillis(5000);
-        failPreparations(ORIGIN, 100);
+        failPreparations(site, 100);
         for (String id : ids) {
             Answer answer = putTask(
                     createTask(id).setModel(newModel).setMemoryMib(newMemoryMib).setParameters("broken"));
@@ -78,23 +95,23 @@ class OwedUpdateTest extends AbstractUpdateTest {
         city.advanceMillis(1000);
         for (int index = 0; index < ids.size(); index++) {
             TaskSpec.Builder filler = createTask("filler-" + index).setLatencyLimitMs(5);
-            while (city.submitTask(ORIGIN, filler).getOutcome() != Outcome.OUTCOME_PLACED) {
+            while (city.submitTask(site, filler).getOutcome() != Outcome.OUTCOME_PLACED) {
                 city.advanceMillis(50);
             }
         }
         // A model that is loaded would otherwise be prepared before its failure.
-        city.getNode(ORIGIN, 3).getProcessModel().setPreparationStalls(() -> Timing.fromMillis(1000));
+        city.getNode(site, 3).getProcessModel().setPreparationStalls(() -> Timing.fromMillis(1000));
         city.getNode(HOST, 3).kill();
         city.advanceMillis(8000);
 
         for (int index = 0; index < ids.size(); index++) {
-            city.cancelTask(ORIGIN, "filler-" + index);
+            city.cancelTask(site, "filler-" + index);
             city.advanceMillis(intervalMillis);
         }
         city.advanceMillis(settlingMillis);
 
         for (String id : ids) {
-            assertRunningAt(id, ORIGIN);
+            assertRunningAt(id, site);
             assertThat(city.getTask(ORIGIN, id).getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
         }
     }
