@@ -23,7 +23,5 @@ The wall clock does not help: it stops too, and is stepped only later, and an or
 
 ## Cost
 
-After a restore or `site recover`, a forgotten task on a machine that kept running gets no SIGTERM. Its state was discarded before, too.
-
-A model that attacked this fix found a further cost, which stays open. A model server's task cannot be killed alone: it is asked to stop, and works on until it does, or until its server is killed at the lease's deadline.
-So after `site recover`, a forgotten task that takes over about 2 s to stop restarts the other tasks of its server. An orderly stop while the leader reconciles should avoid that, and was not tried for lack of time.
+A model server's task cannot be killed alone: it is asked to stop, and works on until it does, or until its server is killed at the lease's deadline.
+While the site reconciles, a forgotten task [stops in order](bug-forgotten-task-kills-server.md) instead.

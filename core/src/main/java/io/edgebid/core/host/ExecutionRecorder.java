@@ -129,9 +129,7 @@ final class ExecutionRecorder {
         } else if (lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED) {
             health.recordCompletion(reservation, lastStatus);
         }
-        if (!completed
-                && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                && context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
+        if (!completed) {
             recordDeparture(reservation);
         }
         copyCheckpointError(lastStatus, ended);
@@ -150,8 +148,22 @@ final class ExecutionRecorder {
         return ended;
     }
 
+    /** Has a drain follow a task that leaves its machine between two executions, as in its restart backoff. */
+    void recordIdleDeparture(Reservation stored, Reservation changed) {
+        boolean leaving = changed.getMachine() != stored.getMachine()
+                || changed.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                || changed.getState() == ReservationState.RESERVATION_STATE_RETURNED;
+        if (leaving && stored.getExecutionId() == 0) {
+            recordDeparture(stored);
+        }
+    }
+
     /** In the transaction of the stop, so that no leader finds the task gone and the drain done. */
     private void recordDeparture(Reservation reservation) {
+        if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
+                || !context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
+            return;
+        }
         Departure.Builder departure = Departure.newBuilder()
                 .setHoldId(reservation.getHoldId())
                 .setOrigin(reservation.getOrigin())

@@ -131,6 +131,12 @@ public final class ExecutionSupervisor {
             if (status.hasAssignment()) {
                 handleCompletion(node, status, report.getShuttingDown());
                 context.endTransaction();
+            } else if (reservation == null && running && context.isReconciling()) {
+                // Nothing starts until it has stopped, and a kill could take its model server's other tasks with it.
+                // The worker answers each stop with a status, so only a heartbeat repeats it.
+                if (report.getHeartbeat()) {
+                    commands.stopUnknownExecution(node, status.getExecutionId());
+                }
             } else if (reservation == null) {
                 commands.forgetExecution(node, status.getExecutionId());
             } else if (running) {
@@ -367,6 +373,7 @@ public final class ExecutionSupervisor {
         Reservation stored = requireNonNull(reservations.findByHoldId(reservation.getHoldId()));
         boolean changed = !reservation.equals(stored);
         if (changed) {
+            recorder.recordIdleDeparture(stored, reservation);
             context.writeReservation(builder);
         }
         if (reservation.getExecutionId() != 0) {

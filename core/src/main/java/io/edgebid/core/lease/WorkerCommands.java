@@ -111,6 +111,14 @@ public final class WorkerCommands {
         getCommand(sessionsByMachine.get(instruction.getMachine())).addModelInstructions(instruction);
     }
 
+    /** Stops an execution that the ledger does not know, in order. */
+    public void stopUnknownExecution(int node, long executionId) {
+        getCommand(requireNonNull(sessionsByNode.get(node)))
+                .addStops(StopExecution.newBuilder()
+                        .setExecutionId(executionId)
+                        .setReason(StopReason.STOP_REASON_CANCELLED));
+    }
+
     public void forgetExecution(int node, long executionId) {
         getCommand(requireNonNull(sessionsByNode.get(node))).addForgetExecutionIds(executionId);
     }

@@ -92,6 +92,28 @@ class DrainReadinessTest extends AbstractProtocolTest {
         assertThat(city.sendDrainRequest(ORIGIN, request).getLoadingTaskCount()).isEqualTo(TASK_COUNT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainWaitsForTasksThatWereInTheirRestartBackoff(boolean wholeSite) {
+        startCity(Fault.NONE);
+        DrainRequest.Builder request = wholeSite
+                ? DrainRequest.newBuilder()
+                : DrainRequest.newBuilder().setMachine(3);
+        injectFault(ORIGIN, new Fault(0, Fault.NEVER));
+        injectFault(HOST, new Fault(0, Fault.NEVER));
+        city.getNode(ORIGIN, 3).getProcessModel().setSourceOutage(_ -> true);
+        city.runUntil(
+                () -> TASK_IDS.stream().allMatch(id -> city.listRunningSites(id).isEmpty()), 20_000);
+        city.getNode(ORIGIN, 3).getProcessModel().setSourceOutage(_ -> false);
+
+        city.sendDrainRequest(ORIGIN, request.clone().setDraining(true));
+        city.advanceMillis(5000);
+
+        assertThat(countReadyTasks()).isZero();
+        assertThat(city.sendDrainRequest(ORIGIN, request).getLoadingTaskCount()).isEqualTo(TASK_COUNT);
+        city.advanceMillis(35_000);
+    }
+
     @Test
     void drainOfTasksThatWereStillLoadingEndsAsSoonAsTheyAreReady() {
         startCity(new Fault(0, Fault.NEVER));
