@@ -58,7 +58,7 @@ public record Execution(
                     readyUsByTask.remove(line.task());
                     completedUsByTask.remove(line.task());
                 }
-                case MODEL_LOADING, MODEL_LOADED, MODEL_UNLOADED -> {}
+                case MODEL_LOADING, MODEL_LOADED, MODEL_UNLOADED, NODE_STARTED -> {}
             }
         }
         for (List<ExecutionLine> starts : startsByTask.values()) {
@@ -97,6 +97,14 @@ public record Execution(
     /** Also true if a fault cut its exit short. */
     public boolean hasCompleted() {
         return completedUs != Interval.NEVER;
+    }
+
+    /** Returns when it exited after its completion, or its last work if a fault cut that exit short. Otherwise {@link Interval#NEVER}. */
+    public long getCompletedExitUs() {
+        if (!hasCompleted()) {
+            return Interval.NEVER;
+        }
+        return stopReason == Reason.COMPLETED ? stopUs : endUs;
     }
 
     public boolean wasReady() {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HoldExpiryCheckTest extends CheckerFixture {
     @Test
@@ -145,15 +144,24 @@ class HoldExpiryCheckTest extends CheckerFixture {
         assertNoViolation();
     }
 
-    /** A fix must put the times at which the nodes are up into the record. A longer allowance would only loosen the rule. */
+    /** The nodes are restarted at 5.5 s. A start before the crash is that of an earlier process. */
+    @ParameterizedTest
+    @CsvSource({"14500, 14600,", "14500, 17500,", "14500, 17501, HOLD_OVERDUE", "100, 13501, HOLD_OVERDUE"})
+    void requiresExpirySoonAfterSlowlyRestartedNodesHaveStarted(long startedMs, long releaseMs, Rule expectedRule) {
+        record.addHold("a", HOST, 1000, releaseMs);
+        for (int machine = 0; machine < 3; machine++) {
+            record.addCrash(HOST, machine, 1500, 5500).addNodeStart(HOST, machine, startedMs);
+        }
+        assertBrokenRule(expectedRule);
+    }
+
     @Test
-    @ExpectedToFail(value = "A record does not show when a restarted node is up", withExceptions = AssertionError.class)
-    void acceptsExpiryAsSoonAsSlowlyStartedNodesHaveAQuorum() {
+    void slowStartAtAnotherSiteExcusesNoHold() {
         record.addHold("a", HOST, 1000, 14_600);
         for (int machine = 0; machine < 3; machine++) {
-            record.addCrash(HOST, machine, 1500, 5500);
+            record.addCrash(HOST, machine, 1500, 5500).addNodeStart(ORIGIN, machine, 14_500);
         }
-        assertNoViolation();
+        assertBrokenRules(Rule.HOLD_OVERDUE);
     }
 
     @Test
