@@ -28,7 +28,7 @@
 | `preparing` on any machine with devices | Not if a ready task of the same model runs on the same devices. Chats and real servers restore a state, so they always prepare |
 | `admission_before_expiry` for every unrequested move | Only if the task was placed before the outage, the entry is among the site's first after it, and a commit's hold is as old. The record has no time of appending, so the rest stays |
 | Lost state after a fault of any node of the host or the origin | Only of the task's own node, a quorum or a link |
-| A shed may wait for its model if a machine is missing | Only at the move's source, and if the other machines are over the low watermark |
+| A shed may wait for its model if a machine is missing | Only at the move's source, and if the other machines are over the low watermark. [Narrowed again](bug-wide-completion-exceptions.md) |
 | A return that lowers the uplink passes the high watermark | In uplink only. That is needed: shedding can fill the uplink to the watermark, and a return needs both amounts until its cutover |
 | No move is due if its forwarding passes the high watermark, or its target's lowered total | Unchanged, since making either move would break another promise. `DueMovesTest` tests both sides of each limit |
 | The second checker excused any missing `started` event before a cancel | Only at the move's winner, and if the cancel came within 1 s of the start. A new damage shows it |

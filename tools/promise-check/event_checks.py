@@ -86,8 +86,9 @@ def check_answers(checker, task):
 
 def was_overtaken_by_cancel(run, events):
     """Returns whether run is the start of a move whose task was cancelled before the origin could hear of that start."""
-    last_events = [event for event in events if event["type"] not in ("refused", "cutover", "handed_over")][-3:]
-    if [event["type"] for event in last_events] != ["placed", "cancelling", "cancelled"]:
+    last_events = [event for event in events if event["type"] != "refused"][-3:]
+    # A prepared winner starts only after handed_over.
+    if [event["type"] for event in last_events] not in (["placed", "cancelling", "cancelled"], ["handed_over", "cancelling", "cancelled"]):
         return False
     placed, cancelling, _ = last_events
     return placed["site"] == run.site and parse_time_us(cancelling) <= run.start_us + START_REPORT_US

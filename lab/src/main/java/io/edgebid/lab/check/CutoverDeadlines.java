@@ -6,6 +6,7 @@ import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Says until when a move may keep both its source's and its winner's capacity. */
 public record CutoverDeadlines(RunIndex run) {
@@ -69,9 +70,23 @@ public record CutoverDeadlines(RunIndex run) {
                 .filter(site -> IntStream.range(
                                 0, run.getDirectory().getSite(site).machines().size())
                         .anyMatch(machine -> !isUsable(site, machine, moment)))
+                .filter(site -> wasOverloadedWithoutMachines(site, moment))
                 .filter(site -> !capacity.getLoad(site, moment, machine -> isUsable(site, machine, moment))
                         .isBelowLowWatermark())
                 .isPresent();
+    }
+
+    /** Shedding begins above the high watermark, and each release may end it. So the load peaked just before one, or at {@code moment}. */
+    private boolean wasOverloadedWithoutMachines(String site, Interval moment) {
+        SpareCapacity capacity = new SpareCapacity(run);
+        return LongStream.concat(
+                        run.getReservations(site).stream().mapToLong(reservation -> reservation.getEndUs() - 1),
+                        LongStream.of(moment.startUs()))
+                .filter(timeUs -> timeUs <= moment.startUs())
+                .sorted()
+                .anyMatch(timeUs -> capacity.getLoad(
+                                site, new Interval(timeUs, timeUs), machine -> isUsable(site, machine, moment))
+                        .isAboveHighWatermark());
     }
 
     private boolean isUsable(String site, int machine, Interval moment) {

@@ -13,13 +13,11 @@ import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.scenario.WorkloadEvent.Recall;
 import io.edgebid.lab.scenario.WorkloadEvent.Request;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** P3: a placement is acknowledged only once the winner has recorded it, and is never lost afterwards. */
 record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
@@ -162,21 +160,9 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** A completion that a fault kept from the origin ends the task's rerun on arrival, and with it a move of that rerun. */
     private boolean mayLearnOfCompletion(TaskTimeline task, String origin, Interval wait) {
         return task.executions().stream()
-                .anyMatch(completed -> completed.completedUs() < wait.startUs()
-                        && task.executions().getLast().startUs() > completed.completedUs()
-                        && run.isDisrupted(origin, completed.site(), wait)
-                        && wait.startUs() <= computeDeliveryDeadlineUs(completed, origin));
-    }
-
-    /** A completion is repeated, so it has arrived once the path from its worker to the origin has stayed open. */
-    private long computeDeliveryDeadlineUs(Execution completed, String origin) {
-        FaultTimeline faults = run.getFaults();
-        List<Outage> outages = Stream.concat(
-                        faults.listMachineOutages(completed.site(), completed.machine()).stream(),
-                        faults.listDisconnections(origin, completed.site()).stream())
-                .sorted(Comparator.comparingLong(Outage::scheduledUs))
-                .toList();
-        return Outage.extendDeadline(completed.endUs(), SingleOwnerCheck.MAX_DELIVERY_US, outages);
+                .anyMatch(completed -> completed.getCompletedExitUs() < wait.startUs()
+                        && task.executions().getLast().startUs() > completed.getCompletedExitUs()
+                        && new CompletionDelivery(run).mayBeDelayed(completed, origin, wait));
     }
 
     /**

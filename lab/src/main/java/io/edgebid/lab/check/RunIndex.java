@@ -136,6 +136,7 @@ public final class RunIndex {
         Execution last = task.executions().isEmpty() ? null : task.executions().getLast();
         return last != null
                 && last.hasCompleted()
+                && new CompletionDelivery(this).mayHaveLostFirstReport(task, last)
                 && task.requests().stream()
                         .noneMatch(line -> line.event() instanceof WorkloadEvent.Cancel
                                 && line.answer().isDefinite()

@@ -120,7 +120,7 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         for (int index = 1; index < task.executions().size(); index++) {
             Execution previous = task.executions().get(index - 1);
             Execution next = task.executions().get(index);
-            if (previous.hasCompleted() && !isCompletionUndeliverable(task, previous, next.startUs())) {
+            if (previous.hasCompleted() && !isRerunUnavoidable(task, previous, next.startUs())) {
                 reportViolation(
                         Rule.RUN_AFTER_COMPLETION,
                         next,
@@ -129,18 +129,24 @@ record SingleOwnerCheck(RunIndex run, Consumer<Violation> violations) {
         }
     }
 
+    /** A worker reports a completion at once and again at the exit. Faults must have kept both reports from the origin. */
+    private boolean isRerunUnavoidable(TaskTimeline task, Execution completed, long rerunUs) {
+        return new CompletionDelivery(run).mayHaveLostFirstReport(task, completed)
+                && isCompletionUndeliverable(
+                        task, completed, Math.min(completed.completedUs(), completed.endUs()), rerunUs)
+                && isCompletionUndeliverable(task, completed, completed.endUs(), rerunUs);
+    }
+
     /**
      * Nobody can tell a completed task from a lost one until the worker's report is committed at its site and reaches
      * the origin. A rerun is unavoidable if outages blocked that path and never left it open for long enough.
      */
-    private boolean isCompletionUndeliverable(TaskTimeline task, Execution completed, long rerunUs) {
+    private boolean isCompletionUndeliverable(TaskTimeline task, Execution completed, long completedUs, long rerunUs) {
         long releaseUs = task.reservations().stream()
                 .filter(reservation -> reservation.isOnMachineOf(completed) && !reservation.isHold())
                 .mapToLong(reservation -> reservation.getEndUs() + run.getClockErrorUs())
                 .filter(endUs -> endUs >= completed.endUs())
                 .reduce(rerunUs, Math::min);
-        // Its report does not wait for the exit.
-        long completedUs = Math.min(completed.completedUs(), completed.endUs());
         FaultTimeline faults = run.getFaults();
         List<Outage> outages = new ArrayList<>(faults.listMachineOutages(completed.site(), completed.machine()));
         outages.addAll(faults.listQuorumOutages(completed.site()));

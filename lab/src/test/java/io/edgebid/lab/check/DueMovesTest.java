@@ -43,6 +43,24 @@ class DueMovesTest extends CheckerFixture {
         assertThat(DueMoves.listDueMoves(new RunIndex(record.build()))).hasSize(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4500, 0", "3900, 1"})
+    void completedTaskMayClaimAMachineOnlyIfAFaultHitItsFirstReport(long completedMs, int expectedCount) {
+        Submit large = new Submit(
+                0.0, "large", ORIGIN, TaskKind.CAMERA, "detector", 2, 100, 0, 50, 4, 9, null, null, null, null);
+        record.addPreload("a", 0, END_MS, null)
+                .addRequest(large, createPlaced(0, ORIGIN, true))
+                .addRun("large", ORIGIN, 1, 0, 5000, null)
+                .addCompletion(completedMs)
+                .addCrash(ORIGIN, 1, 5000, 9000)
+                .addRequest(new Drain(1000.0, ORIGIN, null), Answer.of(1_010_000, RequestOutcome.OK, null));
+        for (int index = 2; index < 6; index++) {
+            record.addRun("other-" + index, HOST, index / 2, 0, END_MS, null);
+        }
+
+        assertThat(DueMoves.listDueMoves(new RunIndex(record.build()))).hasSize(expectedCount);
+    }
+
     /** The origin's high watermark is 40 Mbit/s. */
     @ParameterizedTest
     @CsvSource({"40, 1", "41, 0"})

@@ -78,6 +78,22 @@ class DurabilityCheckTest extends CheckerFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"5900, 0", "9000, 1"})
+    void completionExcusesAnUnstartedMoveOnlyAfterItsExit(long exitMs, int expectedCount) {
+        record.addSubmit(0, "a", createPlaced(0, DISTANT, true))
+                .addRun("a", DISTANT, 0, 0, exitMs, Reason.COMPLETED)
+                .addCompletion(2000)
+                .addPartition(DISTANT, 1000, 8000)
+                .addRequest(new Offload(7990.0, "a", ORIGIN), createPlaced(8030, HOST, false))
+                .addHold("a", HOST, 8000, 8040)
+                .addRun("a", ORIGIN, 0, exitMs + 100, END_MS, null);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.NOT_STARTED_WITHOUT_FAULT)
+                .hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"SUSPENDED, 1150, 0", "SUSPENDED, 900, 1", "SHUTDOWN, 1150, 1"})
     void allowsPreparingIfAReadyTaskResumedBeforeTheAnswer(Reason stopReason, long stopMs, int expectedCount) {
         record.addPreload("a", 0, stopMs, stopReason)

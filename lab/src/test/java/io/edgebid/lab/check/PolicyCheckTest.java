@@ -5,8 +5,11 @@ import static io.edgebid.lab.record.RecordBuilder.createRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.TaskKind;
+import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.record.HistoryLine.Answer;
+import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
@@ -77,6 +80,24 @@ class PolicyCheckTest extends CheckerFixture {
         record.setCause(Cause.RETURN).addRun("moved", ORIGIN, 0, 11_010, END_MS, null);
 
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
+    }
+
+    /** The high watermark is 25 Mbit/s, and another task takes 10. The returning task needs 10 beside its forwarding. */
+    @ParameterizedTest
+    @CsvSource({"11,", "10, WATERMARK_EXCEEDED"})
+    void returnPassesTheHighWatermarkOnlyIfItFreesMoreUplink(int forwardingMbps, Rule expectedRule) {
+        setWatermarks(0.5, 0.45, 10);
+        addRunningTask("b", 5, ORIGIN, 1);
+        Resources forwarding = new Resources(0, 0, forwardingMbps);
+        record.addRequest(RecordBuilder.createSubmit(null, "a", forwardingMbps), createPlaced(0, HOST, true))
+                .addRun("a", HOST, 0, 0, 11_000, Reason.SUSPENDED)
+                .addChange(ORIGIN, 0, CapacityChange.Kind.COMMIT, "forwarding", "a", null, forwarding)
+                .addChange(ORIGIN, 11_020, CapacityChange.Kind.RELEASE, "forwarding", "a", null, forwarding)
+                .setCause(Cause.RETURN)
+                .addConfirmedHold("a", ORIGIN, 10_990, 11_010)
+                .addRun("a", ORIGIN, 0, 11_010, END_MS, null);
+
+        assertBrokenRule(expectedRule);
     }
 
     @ParameterizedTest

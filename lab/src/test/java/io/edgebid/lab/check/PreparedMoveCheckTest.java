@@ -159,7 +159,7 @@ class PreparedMoveCheckTest extends CheckerFixture {
 
     /** The task takes a sixth of its site, and a quarter without one machine. */
     @ParameterizedTest
-    @CsvSource({"0.22, 0.2, 0", "0.19, 0.1, 2", "0.9, 0.8, 2"})
+    @CsvSource({"0.22, 0.2, 0", "0.19, 0.1, 2", "0.9, 0.8, 2", "0.9, 0.2, 2"})
     void letsAShedWaitForItsModelOnlyIfAMissingMachineCausedIt(
             double highWatermark, double lowWatermark, int expectedCount) {
         record.setPolicyOfEverySite(new SitePolicy(highWatermark, lowWatermark, null, null, null, null, null))

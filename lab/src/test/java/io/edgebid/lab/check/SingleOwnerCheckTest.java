@@ -237,6 +237,28 @@ class SingleOwnerCheckTest extends CheckerFixture {
     }
 
     @Test
+    void crashSecondsIntoASlowExitExcusesNoRerun() {
+        record.addSubmit(0, "a", createPlaced(0, ORIGIN, true))
+                .addRun("a", ORIGIN, 0, 0, 8000, null)
+                .addCompletion(6900)
+                .addCrash(ORIGIN, 0, 8000, 12_000)
+                .addRun("a", ORIGIN, 1, 11_500, END_MS, null);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+    }
+
+    @Test
+    void pauseThatEndsBeforeTheExitExcusesNoRerun() {
+        MachineSelector worker = new MachineSelector.Index(0);
+        record.addSubmit(0, "a", createPlaced(0, ORIGIN, true))
+                .addRun("a", ORIGIN, 0, 0, 3000, Reason.COMPLETED)
+                .addCompletion(1000)
+                .addFault(new Pause(1001.0, ORIGIN, worker), 0)
+                .addFault(new Resume(2000.0, ORIGIN, worker), 0)
+                .addRun("a", ORIGIN, 1, 4000, END_MS, null);
+        assertBrokenRules(Rule.RUN_AFTER_COMPLETION);
+    }
+
+    @Test
     void excusesEarlyRevocationOnlyIfVoterFailed() {
         record.addSubmit(0, "a", createPlaced(0, HOST, true))
                 .addRun("a", HOST, 0, 0, 1000, Reason.COMPLETED)

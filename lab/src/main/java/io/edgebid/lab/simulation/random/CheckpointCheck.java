@@ -5,6 +5,7 @@ import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.simulation.SimulatedCity;
@@ -122,11 +123,14 @@ final class CheckpointCheck {
     }
 
     /** Another node's fault counts only through the quorum outage that it causes, which is a fault of its own. */
-    private static boolean affects(Fault fault, RecordedExecution execution) {
+    static boolean affects(Fault fault, NodeId node, String origin) {
         return fault.node() != null
-                ? execution.getNode().equals(fault.node())
-                : fault.sites().contains(execution.getNode().site())
-                        || fault.sites().contains(execution.getAssignment().getOrigin());
+                ? node.equals(fault.node())
+                : fault.sites().contains(node.site()) || fault.sites().contains(origin);
+    }
+
+    private static boolean affects(Fault fault, RecordedExecution execution) {
+        return affects(fault, execution.getNode(), execution.getAssignment().getOrigin());
     }
 
     private static boolean overlaps(Fault fault, long fromNanos, long toNanos) {

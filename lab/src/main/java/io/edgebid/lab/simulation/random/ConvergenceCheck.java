@@ -13,6 +13,7 @@ import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
+import io.edgebid.lab.check.CompletionDelivery;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.check.Interval;
 import io.edgebid.lab.check.Reservation;
@@ -210,7 +211,7 @@ final class ConvergenceCheck {
     }
 
     /** A completed task shows as cancelling while a fault keeps its completion, or the end of its exit, from its origin. */
-    private static boolean wasCompletionDelayedWhenCancelled(TaskTimeline task, RunIndex run) {
+    static boolean wasCompletionDelayedWhenCancelled(TaskTimeline task, RunIndex run) {
         if (hasOutcome(task, RequestOutcome.CANCELLED) || task.executions().isEmpty()) {
             return false;
         }
@@ -220,10 +221,11 @@ final class ConvergenceCheck {
                 .allMatch(cancel -> {
                     long answeredUs = requireNonNull(cancel.answer().answeredUs());
                     return last.completedUs() < answeredUs
-                            && run.isDisrupted(
-                                    ((Cancel) cancel.event()).site(),
-                                    last.site(),
-                                    new Interval(last.completedUs(), answeredUs));
+                            && new CompletionDelivery(run)
+                                    .mayBeDelayed(
+                                            last,
+                                            ((Cancel) cancel.event()).site(),
+                                            new Interval(cancel.scheduledUs(), answeredUs));
                 });
     }
 
@@ -234,7 +236,7 @@ final class ConvergenceCheck {
                 .filter(cancel -> cancel.answer().outcome() != RequestOutcome.COMPLETED)
                 .allMatch(cancel -> cancel.answer().outcome() != RequestOutcome.CANCELLED
                         && task.executions().stream()
-                                .anyMatch(earlier -> earlier.completedUs()
+                                .anyMatch(earlier -> earlier.getCompletedExitUs()
                                                 < requireNonNull(cancel.answer().answeredUs())
                                         && (isRerunUnknown(cancel, earlier, run)
                                                 || task.reservations().stream()
@@ -245,8 +247,7 @@ final class ConvergenceCheck {
     /** A host may restart a task whose worker was unreachable when it completed. An origin that is cut off cannot ask it. */
     private static boolean isRerunUnknown(HistoryLine cancel, Execution completed, RunIndex run) {
         String origin = ((Cancel) cancel.event()).site();
-        Interval completion =
-                new Interval(completed.completedUs(), Math.max(completed.completedUs(), completed.endUs()));
+        Interval completion = new Interval(completed.getCompletedExitUs(), completed.getCompletedExitUs());
         Interval wait = new Interval(
                 cancel.scheduledUs(), requireNonNull(cancel.answer().answeredUs()));
         return !origin.equals(completed.site())
