@@ -18,9 +18,4 @@ The same model read three more faults in the relay:
 
 **Cost.** One small message a second to each witness of a silent origin.
 
-**Open.** A witness has a relayed status only in its leader's memory. If that fails over after the host's exit and before the origin's return, the task restarts from an older state, and shows an error once the host is back.
-A ledger row for each final state would fix it. That was not attempted, for lack of time. `stateSurvivesAFailoverOfTheWitnessAfterTheHostsExit` is expected to fail.
-
-**Open, seen once by a model that tested the fix from outside.** With SIGTERM 3.5 s after the cut, two final states were still lost; four runs with other timings kept them.
-By reading, the host asks the witnesses only once it has a blob, chooses the first until one replies, and exits at that one's acknowledgement. Not yet tried: ask whenever the
-origin is silent, and wait for the replies before exiting.
+Two losses remained, which [a later fix](bug-witness-holds-only-final-state.md) ends.

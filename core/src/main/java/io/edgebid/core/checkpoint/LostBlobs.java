@@ -19,15 +19,22 @@ public final class LostBlobs {
     private final WorkerLeases workers;
     private final ExecutionSupervisor supervisor;
     private final Origin origin;
+    private final StatusRelay relay;
     private final Map<BlobReference, Set<Integer>> reportersByBlob = new HashMap<>();
 
     public LostBlobs(
-            LeaderContext context, Quorum quorum, WorkerLeases workers, ExecutionSupervisor supervisor, Origin origin) {
+            LeaderContext context,
+            Quorum quorum,
+            WorkerLeases workers,
+            ExecutionSupervisor supervisor,
+            Origin origin,
+            StatusRelay relay) {
         this.context = context;
         this.quorum = quorum;
         this.workers = workers;
         this.supervisor = supervisor;
         this.origin = origin;
+        this.relay = relay;
     }
 
     public void handleReport(int node, BlobReference blob) {
@@ -61,5 +68,6 @@ public final class LostBlobs {
                     context.endTransaction();
                 });
         supervisor.dropLateStates(blob);
+        relay.dropBlob(blob);
     }
 }

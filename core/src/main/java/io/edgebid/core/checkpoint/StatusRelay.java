@@ -4,7 +4,6 @@ import io.edgebid.core.checkpoint.BlobReplicator.RequestKey;
 import io.edgebid.core.checkpoint.BlobReplicator.Source;
 import io.edgebid.core.host.StateSender;
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
@@ -21,10 +20,8 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RelayedStatus;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -32,20 +29,15 @@ import java.util.stream.Collectors;
  * Carries completions and checkpoints through a witness to an origin that their host cannot reach. The witness keeps
  * them until the origin has them, so they also reach an origin that returns after the host is lost.
  *
- * <p>Nothing here is durable, since the host's ledger has it all. A relayed status never counts as contact with the host.
+ * <p>A relayed status never counts as contact with the host.
  */
 public final class StatusRelay {
-    /** For each origin: the tasks of several hosts at their limit. Beyond it the oldest status is dropped. */
-    private static final int MAX_STATUS_COUNT = 4 * ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN;
-
-    private record Key(String host, Attempt attempt) {}
-
     private final LeaderContext context;
     private final PeerTable peers;
     private final BlobReplicator replicator;
     private final Origin origin;
     private final StateSender states;
-    private final Map<String, SequencedMap<Key, RelayedStatus>> statusesByOrigin = new LinkedHashMap<>();
+    private final RelayTable table;
     private long resendNanos = Timing.NEVER;
 
     public StatusRelay(
@@ -55,11 +47,11 @@ public final class StatusRelay {
         this.replicator = replicator;
         this.origin = origin;
         this.states = states;
+        this.table = new RelayTable(context);
     }
 
     public void handleMessage(String sender, RelayedStatus relayed) {
-        if (!context.getDirectory().containsSite(relayed.getHost())
-                || !context.getDirectory().containsSite(relayed.getOrigin())) {
+        if (!hasKnownSites(relayed)) {
             return;
         }
         if (context.isLocal(relayed.getHost())) {
@@ -84,20 +76,21 @@ public final class StatusRelay {
 
     /** Repeats what is unacknowledged. A silent origin gets only one status, which it answers once it is back. */
     public void tick() {
-        if (statusesByOrigin.isEmpty() || context.getAge(resendNanos) < Timing.SITE_LEASE_RENEWAL_INTERVAL) {
+        if (context.getAge(resendNanos) < Timing.SITE_LEASE_RENEWAL_INTERVAL) {
             return;
         }
         resendNanos = context.getNowNanos();
-        statusesByOrigin.entrySet().removeIf(entry -> entry.getValue().isEmpty() || isOldRelease(entry.getKey()));
-        statusesByOrigin.forEach((site, statuses) -> statuses.values().stream()
-                .limit(isHeard(site) ? MAX_STATUS_COUNT : 1)
-                .forEach(this::forwardStatus));
+        table.removeStatuses(relayed -> !hasKnownSites(relayed) || isOldRelease(relayed.getOrigin()));
+        for (Collection<RelayedStatus> statuses : table.listByOrigin()) {
+            statuses.stream()
+                    .limit(isHeard(statuses.iterator().next().getOrigin()) ? statuses.size() : 1)
+                    .forEach(this::forwardStatus);
+        }
     }
 
     /** Returns the request without the blobs that this site keeps as a witness. */
     public BlobDeletion omitKeptBlobs(BlobDeletion request) {
-        Set<BlobReference> kept = statusesByOrigin.values().stream()
-                .flatMap(statuses -> statuses.values().stream())
+        Set<BlobReference> kept = table.streamStatuses()
                 .map(relayed -> relayed.getStatus().getCheckpoint().getBlob())
                 .collect(Collectors.toSet());
         List<BlobReference> others = request.getBlobsList().stream()
@@ -106,12 +99,20 @@ public final class StatusRelay {
         return request.toBuilder().clearBlobs().addAllBlobs(others).build();
     }
 
+    void dropBlob(BlobReference blob) {
+        table.dropBlob(blob);
+    }
+
+    private boolean hasKnownSites(RelayedStatus relayed) {
+        return context.getDirectory().containsSite(relayed.getHost())
+                && context.getDirectory().containsSite(relayed.getOrigin());
+    }
+
     /** A status is kept only with a blob that this site has, since the host may be lost before it has delivered another. */
     private void acceptStatus(RelayedStatus relayed) {
         PlacementStatus status = relayed.getStatus();
         Runnable onStored = () -> {
-            keepStatus(relayed);
-            if (Checkpoints.isStopped(status)) {
+            if (keepStatus(relayed) && Checkpoints.isStopped(status)) {
                 acknowledgeStatus(relayed.getHost(), relayed);
             }
         };
@@ -139,33 +140,28 @@ public final class StatusRelay {
                 .build();
     }
 
-    private void keepStatus(RelayedStatus relayed) {
-        SequencedMap<Key, RelayedStatus> statuses =
-                statusesByOrigin.computeIfAbsent(relayed.getOrigin(), _ -> new LinkedHashMap<>());
-        RelayedStatus kept = statuses.get(toKey(relayed));
+    /** Returns whether a failover of this site keeps it too. */
+    private boolean keepStatus(RelayedStatus relayed) {
+        RelayedStatus kept = table.findStatus(relayed);
         PlacementStatus merged =
                 kept == null ? relayed.getStatus() : mergeStatuses(kept.getStatus(), relayed.getStatus());
         if (kept != null && merged.equals(kept.getStatus())) {
-            return;
+            return table.putStatus(kept);
         }
         RelayedStatus numbered = relayed.toBuilder()
                 .setStatus(merged)
                 .setId(context.generateId())
                 .build();
-        statuses.putLast(toKey(relayed), numbered);
-        if (statuses.size() > MAX_STATUS_COUNT) {
-            statuses.pollFirstEntry();
-        }
         if (isHeard(relayed.getOrigin())) {
             forwardStatus(numbered);
         }
+        return table.putStatus(numbered);
     }
 
     private void removeStatus(RelayedStatus acknowledgement) {
-        SequencedMap<Key, RelayedStatus> statuses = statusesByOrigin.get(acknowledgement.getOrigin());
-        if (statuses != null) {
-            statuses.computeIfPresent(
-                    toKey(acknowledgement), (_, kept) -> kept.getId() == acknowledgement.getId() ? null : kept);
+        RelayedStatus kept = table.findStatus(acknowledgement);
+        if (kept != null && kept.getId() == acknowledgement.getId()) {
+            table.removeStatus(kept);
         }
     }
 
@@ -256,9 +252,5 @@ public final class StatusRelay {
                 .toBuilder()
                         .setCheckpoint(Checkpoints.raiseElapsed(newest, elapsedMs))
                         .build();
-    }
-
-    private static Key toKey(RelayedStatus relayed) {
-        return new Key(relayed.getHost(), relayed.getStatus().getAttempt());
     }
 }

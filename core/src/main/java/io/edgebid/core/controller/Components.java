@@ -122,7 +122,7 @@ final class Components {
         blobs = new BlobReplicator(context, quorum, workers, peers);
         checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, origin, moves);
         statusRelay = new StatusRelay(context, peers, blobs, origin, supervisor.getStateSender());
-        lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin);
+        lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin, statusRelay);
         releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(
                 context, peers, capacity, moves, origin.getDriver(), origin.getStateFetches(), claimSender);

@@ -46,10 +46,7 @@ public final class Host {
         return reservations.listHostedOrigins().stream()
                 .filter(origin -> !context.isLocal(origin) && isReachable.test(origin))
                 .flatMap(origin -> reservations.listHosted(origin).stream())
-                .anyMatch(reservation -> reservation.getState() == ReservationState.RESERVATION_STATE_RETURNED
-                        || reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED
-                        || (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
-                                && reservation.getStartCount() > 0));
+                .anyMatch(StateSender::hasStopped);
     }
 
     /** The capacity then stays committed, and is listed in each lease renewal, until the origin confirms or releases it. */

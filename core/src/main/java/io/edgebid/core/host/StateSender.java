@@ -6,24 +6,28 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
-import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RelayedStatus;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Sends the states and completions that a lease renewal cannot deliver: those of an origin with too many tasks here, in
  * turn, and those of a silent origin, to its witnesses.
+ *
+ * <p>A large periodic state goes to one witness. The last states go to all, since any of them may be cut off from the
+ * origin or lost by the time that it asks. They do so one witness after the other, so that the first copy has the whole uplink.
  */
 public final class StateSender {
     /** Keeps a renewal, on which the lease depends, at about 1 MiB. */
@@ -38,14 +42,17 @@ public final class StateSender {
 
     private record Route(String origin, String witness) {}
 
-    private record Stop(String origin, Attempt attempt, long epoch) {}
+    private record Stop(String origin, long holdId, long epoch) {}
 
     private final LeaderContext context;
     private final PeerTable peers;
     private final Set<String> rotatingOrigins = new HashSet<>();
 
-    /** For each relayed last state of a silent origin's task, the witnesses that have it. */
-    private final Map<Stop, Set<String>> holdersByStop = new HashMap<>();
+    /** For each last state of a silent origin's task, the witnesses that have committed it. */
+    private Map<Stop, Set<String>> holdersByStop = Map.of();
+
+    /** For a silent origin, the witness whose turn it is to fetch the last states. */
+    private final Map<String, String> nextWitnessesByOrigin = new HashMap<>();
 
     /** When a witness last said that it hears an origin, if that is recent. */
     private final Map<Route, Long> contactNanosByRoute = new HashMap<>();
@@ -66,8 +73,8 @@ public final class StateSender {
     void tick(Function<Reservation, PlacementStatus> describe) {
         tickCount++;
         rotatingOrigins.clear();
-        holdersByStop.keySet().removeIf(stop -> !isSilent(stop.origin()));
         contactNanosByRoute.values().removeIf(contactNanos -> context.getAge(contactNanos) > Timing.OUTAGE_TIMEOUT);
+        reviewStops();
         ReservationTable reservations = context.getLedger().getReservations();
         for (String origin : reservations.listHostedOrigins()) {
             if (context.isLocal(origin) || !context.getDirectory().containsSite(origin)) {
@@ -103,19 +110,15 @@ public final class StateSender {
         }
     }
 
-    /** Also gives the status to the witnesses, if its origin does not reply. A blob goes to only one, unless it has completed. */
+    /** Also gives the status to the witnesses, if its origin does not reply. A completion goes to all at once. */
     void relayIfSilent(String origin, PlacementStatus status) {
         if (status.getEpoch() == 0 || !isSilent(origin)) {
             return;
         }
         boolean completion = status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
-        if (Checkpoints.isStopped(status)) {
-            holdersByStop.computeIfAbsent(
-                    new Stop(origin, status.getAttempt(), status.getEpoch()), _ -> new HashSet<>());
-        }
         sendToWitnesses(
                 status.getCheckpoint().hasBlob() && !completion
-                        ? chooseBlobWitness(origin).stream().toList()
+                        ? chooseBlobWitnesses(origin, Checkpoints.isStopped(status))
                         : listWitnesses(origin),
                 RelayedStatus.newBuilder()
                         .setOrigin(origin)
@@ -129,31 +132,73 @@ public final class StateSender {
         }
         Set<String> holders = holdersByStop.get(new Stop(
                 relayed.getOrigin(),
-                relayed.getStatus().getAttempt(),
+                relayed.getStatus().getAttempt().getHoldId(),
                 relayed.getStatus().getEpoch()));
         if (holders != null) {
             holders.add(witness);
         }
     }
 
-    /** Returns whether the witness that takes the origin's blobs has yet to take a last state of one of its tasks. */
+    /** Returns whether a witness that replies has yet to commit a last state of one of the silent origin's tasks. */
     public boolean isAwaitingWitness(String origin) {
-        return chooseBlobWitness(origin)
-                .filter(witness -> holdersByStop.entrySet().stream()
-                        .anyMatch(entry -> entry.getKey().origin().equals(origin)
-                                && !entry.getValue().contains(witness)))
-                .isPresent();
+        return listBlobWitnesses(origin, Timing.OUTAGE_TIMEOUT).stream()
+                .anyMatch(witness -> lacksStop(origin, witness));
     }
 
-    /** Prefers one that hears the origin. */
-    private Optional<String> chooseBlobWitness(String origin) {
-        List<String> usable = listWitnesses(origin).stream()
-                .filter(witness -> !isSilent(witness) && peers.getPeer(witness).hasFormat(Formats.RELEASE_0_5))
+    /** Returns whether the reservation has the last state of an execution, which its origin has yet to take. */
+    static boolean hasStopped(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_RETURNED
+                || reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED
+                || (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
+                        && reservation.getStartCount() > 0);
+    }
+
+    /** Takes the stops from the ledger, so that one counts before its first relay, and not after its release. */
+    private void reviewStops() {
+        ReservationTable reservations = context.getLedger().getReservations();
+        Stream<Stop> reserved = reservations.listHostedOrigins().stream()
+                .filter(origin -> !context.isLocal(origin) && isSilent(origin))
+                .flatMap(origin -> reservations.listHosted(origin).stream())
+                .filter(StateSender::hasStopped)
+                .map(reservation -> new Stop(reservation.getOrigin(), reservation.getHoldId(), reservation.getEpoch()));
+        Stream<Stop> late = context.getLedger().listLateResults().stream()
+                .filter(result -> !context.isLocal(result.getOrigin()) && isSilent(result.getOrigin()))
+                .map(result -> new Stop(result.getOrigin(), result.getExecutionId(), result.getEpoch()));
+        Map<Stop, Set<String>> previous = holdersByStop;
+        holdersByStop = new HashMap<>();
+        Stream.concat(reserved, late)
+                .forEach(stop -> holdersByStop.put(stop, previous.getOrDefault(stop, new HashSet<>())));
+        nextWitnessesByOrigin.clear();
+        holdersByStop.keySet().stream()
+                .map(Stop::origin)
+                .distinct()
+                .forEach(origin -> listBlobWitnesses(origin, RELAY_SILENCE).stream()
+                        .filter(witness -> lacksStop(origin, witness))
+                        .findFirst()
+                        .ifPresent(witness -> nextWitnessesByOrigin.put(origin, witness)));
+    }
+
+    private boolean lacksStop(String origin, String witness) {
+        return holdersByStop.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().origin().equals(origin)
+                        && !entry.getValue().contains(witness));
+    }
+
+    private List<String> chooseBlobWitnesses(String origin, boolean stopped) {
+        return Stream.concat(
+                        listBlobWitnesses(origin, RELAY_SILENCE).stream().limit(1),
+                        Stream.ofNullable(stopped ? nextWitnessesByOrigin.get(origin) : null))
+                .distinct()
                 .toList();
-        return usable.stream()
-                .filter(witness -> contactNanosByRoute.containsKey(new Route(origin, witness)))
-                .findFirst()
-                .or(() -> usable.stream().findFirst());
+    }
+
+    /** Lists those that hear the origin first. */
+    private List<String> listBlobWitnesses(String origin, long maxSilenceNanos) {
+        return listWitnesses(origin).stream()
+                .filter(witness -> peers.getPeer(witness).getSilenceNanos(context.getNowNanos()) < maxSilenceNanos
+                        && peers.getPeer(witness).hasFormat(Formats.RELEASE_0_5))
+                .sorted(Comparator.comparing(witness -> !contactNanosByRoute.containsKey(new Route(origin, witness))))
+                .toList();
     }
 
     private List<String> listWitnesses(String origin) {

@@ -15,6 +15,7 @@ import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
 import io.edgebid.core.proto.ProcessNodes;
+import io.edgebid.core.proto.RelayedResult;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -69,6 +70,7 @@ public final class Ledger {
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
     private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
     private final Map<Long, LateResult> lateResultsByExecutionId = new LinkedHashMap<>();
+    private final Map<Long, RelayedResult> relayedResultsById = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
     private ProcessNodes processNodes = ProcessNodes.getDefaultInstance();
     private int formatVersion;
@@ -197,9 +199,11 @@ public final class Ledger {
             case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
             case PUT_LATE_RESULT -> putLateResult(record.getPutLateResult());
             case REMOVE_LATE_RESULT_EXECUTION_ID -> removeLateResult(record.getRemoveLateResultExecutionId());
+            case PUT_RELAYED_RESULT -> putRelayedResult(record.getPutRelayedResult());
+            case REMOVE_RELAYED_RESULT_ID -> removeRelayedResult(record.getRemoveRelayedResultId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
-            case PUT_RELAYED_RESULT, REMOVE_RELAYED_RESULT_ID, CHANGE_NOT_SET ->
+            case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
     }
@@ -294,7 +298,7 @@ public final class Ledger {
         return tasks;
     }
 
-    /** Returns a live view of the blobs that the tasks and reservations name. */
+    /** Returns a live view of the blobs that the rows name. */
     public Set<BlobReference> viewBlobs() {
         return blobs.viewBlobs();
     }
@@ -335,6 +339,10 @@ public final class Ledger {
         return lateResultsByExecutionId.get(executionId);
     }
 
+    public List<RelayedResult> listRelayedResults() {
+        return List.copyOf(relayedResultsById.values());
+    }
+
     public @Nullable WorkerRecord findWorker(int node) {
         return workers.get(node);
     }
@@ -367,6 +375,19 @@ public final class Ledger {
 
     private void removeLateResult(long executionId) {
         LateResult removed = lateResultsByExecutionId.remove(executionId);
+        if (removed != null) {
+            blobs.account(removed.getCheckpoint(), -1);
+        }
+    }
+
+    private void putRelayedResult(RelayedResult result) {
+        removeRelayedResult(result.getId());
+        relayedResultsById.put(result.getId(), result);
+        blobs.account(result.getCheckpoint(), 1);
+    }
+
+    private void removeRelayedResult(long id) {
+        RelayedResult removed = relayedResultsById.remove(id);
         if (removed != null) {
             blobs.account(removed.getCheckpoint(), -1);
         }
@@ -422,6 +443,9 @@ public final class Ledger {
         lateResultsByExecutionId
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutLateResult(row)));
+        relayedResultsById
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutRelayedResult(row)));
         if (committeeState.hasCurrent()) {
             untimed.accept(LedgerRecord.newBuilder().setPutCommitteeState(committeeState));
         }

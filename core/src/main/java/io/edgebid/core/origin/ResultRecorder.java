@@ -47,13 +47,15 @@ public final class ResultRecorder {
         boolean placed = task.hasPlacement() && status.getEpoch() == task.getEpoch();
         // Only the attempt of a late result has no id.
         boolean late = !placed || status.getAttempt().getId() == 0;
+        // A witness that has lost the state of a stop reports only its versions. Another may still deliver it.
+        boolean stopped = !late && Checkpoints.isStopped(status);
         if (needsState(status)) {
             changed.setCheckpoint(Checkpoints.raiseElapsed(
                     status.getCheckpoint(), task.getCheckpoint().getElapsedMs()));
-            if (!task.hasPlacement() && task.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {
+            if ((!task.hasPlacement() || stopped) && task.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {
                 changed.clearCheckpointError();
             }
-        } else if (late && Checkpoints.isLoss(status.getCheckpoint(), task.getCheckpoint())) {
+        } else if ((late || stopped) && Checkpoints.isLoss(status.getCheckpoint(), task.getCheckpoint())) {
             changed.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
             markLocalReservation(task);
         }

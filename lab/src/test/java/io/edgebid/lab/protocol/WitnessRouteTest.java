@@ -9,9 +9,11 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host shuts down while its task's large final state can reach the origin only through a witness. */
 class WitnessRouteTest extends AbstractCheckpointTest {
@@ -59,24 +61,100 @@ class WitnessRouteTest extends AbstractCheckpointTest {
         assertNoStateLost(TASK);
     }
 
+    /** Until the host's query is answered, and for some seconds after the cut, the first witness seems to hear the origin. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 3000, 3500, 4000})
+    void firstLargeStateOfAHostThatStopsSoonAfterACutReachesTheOrigin(int delayMillis) {
+        String witness = startTaskAndFindFirstWitness(/* periodicSize= */ 100);
+        city.changeLinks(faults -> faults.withPartition(List.of(ORIGIN), List.of(HOST, witness), false));
+        city.advanceMillis(delayMillis);
+        stateSize = 20_000;
+
+        awaitNextExecution(this::shutDownHost, 30_000);
+
+        assertNoStateLost(TASK);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a witness keeps a relayed state in its leader's memory",
-            withExceptions = AssertionError.class)
-    void stateSurvivesAFailoverOfTheWitnessAfterTheHostsExit() {
+    void stateSurvivesTheLossOfTheFirstWitnessAfterTheHostsExit() {
         String witness = startTaskAndFindFirstWitness();
-        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
-        shutDownHost();
-        city.advanceMillis(10_000);
-        city.getLeader(witness).kill();
+        shutDownHostWithoutOrigin();
+        city.listNodes(witness).forEach(SimulatedNode::cutPower);
 
         awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
 
         assertNoStateLost(TASK);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 20_000})
+    void stateSurvivesAFailoverOfEveryWitnessAfterTheHostsExit(int size) {
+        startTaskAndFindFirstWitness(size);
+        shutDownHostWithoutOrigin();
+        WITNESSES.forEach(witness -> city.getLeader(witness).kill());
+        city.advanceMillis(10_000);
+
+        awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
+
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void periodicStateOfALostHostSurvivesARestartOfEveryWitnessAndIsThenDeleted() {
+        startTaskAndFindFirstWitness();
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(30_000);
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        WITNESSES.forEach(this::restartSite);
+        city.advanceMillis(10_000);
+
+        awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
+
+        assertAtMostTenSecondsLost(TASK);
+        city.advanceMillis(10_000);
+        assertThat(WITNESSES.stream().flatMap(witness -> city.listNodes(witness).stream()))
+                .allSatisfy(node -> assertThat(listBlobFiles(node)).isEmpty());
+    }
+
+    @Test
+    void stateThatEveryWitnessHasLostDoesNotDelayTheRestart() throws IOException {
+        startTaskAndFindFirstWitness();
+        shutDownHostWithoutOrigin();
+        for (String witness : WITNESSES) {
+            for (SimulatedNode node : city.listNodes(witness)) {
+                corruptBlobs(node);
+            }
+        }
+
+        awaitNextExecution(() -> restartSite(ORIGIN), 15_000);
+
+        city.advanceMillis(500);
+        assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @Test
+    void deadWitnessDoesNotDelayTheHostsExit() {
+        String witness = startTaskAndFindFirstWitness();
+        city.listNodes(witness).forEach(SimulatedNode::cutPower);
+        shutDownHostWithoutOrigin();
+
+        awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
+
+        assertNoStateLost(TASK);
+    }
+
+    private void shutDownHostWithoutOrigin() {
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        shutDownHost();
+        city.runUntil(() -> city.listNodes(HOST).stream().noneMatch(SimulatedNode::isAlive), 10_000);
+    }
+
     private String startTaskAndFindFirstWitness() {
-        stateSize = 20_000;
+        return startTaskAndFindFirstWitness(20_000);
+    }
+
+    private String startTaskAndFindFirstWitness(int periodicSize) {
+        stateSize = periodicSize;
         CityFixture.Builder builder = CityFixture.builder().addSites(ORIGIN, HOST);
         WITNESSES.forEach(witness -> builder.addSite(witness, 3, 0));
         startCity(builder);
