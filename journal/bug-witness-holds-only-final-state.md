@@ -19,7 +19,7 @@
 
 Waiting for a fresh claim was rejected: the link can fail just after any claim. Sending to all witnesses at once was too, since a thin uplink would then deliver a third of the states within the 30 s.
 
-**Tests.** `WitnessRouteTest`: `firstLargeStateOfAHost...`, `stateSurvives...`, `periodicStateOfALostHost...` and `stateThatEveryWitnessHasLost...`.
+**Tests.** `WitnessRouteTest`: `hostThatHasNotLearned...`, `stateSurvives...`, `periodicStateOfALostHost...` and `stateThatEveryWitnessHasLost...`.
 
 **Cost.** A host that shuts down without its origin sends each large final state up to three times, and exits about 1 s later for each further witness, plus the transfers. The limit stays 30 s.
 While an origin is silent, each of its witnesses writes a ledger row for each new state. A witness whose ledger format is below 5 still has them only in memory, and the host does not count it.

@@ -61,14 +61,13 @@ class WitnessRouteTest extends AbstractCheckpointTest {
         assertNoStateLost(TASK);
     }
 
-    /** Until the host's query is answered, and for some seconds after the cut, the first witness seems to hear the origin. */
-    @ParameterizedTest
-    @ValueSource(ints = {2000, 3000, 3500, 4000})
-    void firstLargeStateOfAHostThatStopsSoonAfterACutReachesTheOrigin(int delayMillis) {
-        String witness = startTaskAndFindFirstWitness(/* periodicSize= */ 100);
+    @Test
+    void hostThatHasNotLearnedWhichWitnessHearsTheOriginDeliversItsState() {
+        String witness = startTaskAndFindFirstWitness();
         city.changeLinks(faults -> faults.withPartition(List.of(ORIGIN), List.of(HOST, witness), false));
-        city.advanceMillis(delayMillis);
-        stateSize = 20_000;
+        city.interceptFrames(hasMessage(message -> message.getRelayedStatus().getAcknowledged()
+                && !message.getRelayedStatus().hasStatus()));
+        city.advanceMillis(3500);
 
         awaitNextExecution(this::shutDownHost, 30_000);
 
