@@ -16,4 +16,4 @@ so a host now declines the recovery of a task whose state it still keeps, and th
 
 **Cost.** A recovery takes as long as the transfer, or 20 s more if that stalls. A recovery at the task's previous host waits for one lease renewal.
 
-**Left.** The list is in the leader's memory. A new leader can restart a pending task in the second before the witness repeats its status; the loss then shows as an error.
+The list is in the leader's memory, which left [a gap at a failover](bug-new-leader-restarts-before-state.md).

@@ -88,6 +88,13 @@ public final class StatusRelay {
         }
     }
 
+    /** A site that has started again restarts its pending tasks once its peers have replied, so this must precede the reply. */
+    public void handleLeaderChange(String site) {
+        table.streamStatuses()
+                .filter(relayed -> relayed.getOrigin().equals(site))
+                .forEach(this::forwardStatus);
+    }
+
     /** Returns the request without the blobs that this site keeps as a witness. */
     public BlobDeletion omitKeptBlobs(BlobDeletion request) {
         Set<BlobReference> kept = table.streamStatuses()

@@ -319,6 +319,8 @@ public final class SiteController {
         if (components.router.receive(components.peers.getPeer(site), envelope, arrivalNanos)) {
             components.manager.handleLeaderChange(site);
             components.origin.handleLeaderChange(site);
+            components.host.handleLeaderChange(site);
+            components.statusRelay.handleLeaderChange(site);
         }
         boolean stale = !components.router.isCurrent(components.peers.getPeer(site), envelope);
         for (SiteMessage message : envelope.getMessagesList()) {

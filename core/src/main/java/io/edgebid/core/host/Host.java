@@ -41,6 +41,12 @@ public final class Host {
         return lateResults.reportIfUnacknowledged(origin, taskId) || !completed.isEmpty();
     }
 
+    /** Repeats the last states at once, since the origin's new leader may be about to restart their tasks. */
+    public void handleLeaderChange(String origin) {
+        reservations.listHosted(origin).stream().filter(StateSender::hasStopped).forEach(supervisor::reportStatus);
+        lateResults.reportResults(origin);
+    }
+
     /** Returns whether another origin that is reachable has yet to take the result of a task that has stopped here. */
     public boolean isHandingOver(Predicate<String> isReachable) {
         return reservations.listHostedOrigins().stream()

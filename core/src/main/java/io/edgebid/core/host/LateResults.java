@@ -92,6 +92,12 @@ final class LateResults {
         return found;
     }
 
+    void reportResults(String origin) {
+        resultsByExecutionId.values().stream()
+                .filter(result -> result.getOrigin().equals(origin))
+                .forEach(this::sendResult);
+    }
+
     void handleRelease(String origin, Attempt attempt) {
         LateResult result = resultsByExecutionId.get(attempt.getHoldId());
         if (result != null

@@ -31,12 +31,14 @@ final class HostInstructor {
     private final LeaderContext context;
     private final PeerTable peers;
     private final SiteLeaseGrantor leases;
+    private final StateFetches stateFetches;
     private final Set<String> taskIdsAwaitingResend = new HashSet<>();
 
-    HostInstructor(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases) {
+    HostInstructor(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases, StateFetches stateFetches) {
         this.context = context;
         this.peers = peers;
         this.leases = leases;
+        this.stateFetches = stateFetches;
     }
 
     /** Returns whether the task is active at a host that owes no reply about it. Only such a task can move. */
@@ -44,13 +46,18 @@ final class HostInstructor {
         return task.hasPlacement()
                 && MoveState.of(task) instanceof MoveState.Done
                 && !TaskTable.hasEnded(task)
-                && !leases.isRevoked(task.getPlacement().getSite());
+                && !mustStop(task);
     }
 
     /** Returns whether the task is active at its source while a winner prepares. */
     boolean isRunningForMove(TaskRecord task) {
-        return MoveState.of(task) instanceof MoveState.Preparing
-                && !leases.isRevoked(task.getPlacement().getSite());
+        return MoveState.of(task) instanceof MoveState.Preparing && !mustStop(task);
+    }
+
+    /** Returns whether the origin takes the task back from its placement, whether or not it has another. */
+    boolean mustStop(TaskRecord task) {
+        return task.getVersionCompleted()
+                || leases.isRevoked(task.getPlacement().getSite());
     }
 
     void instructHost(TaskRecord task) {
@@ -62,7 +69,7 @@ final class HostInstructor {
         if (TaskTable.hasEnded(task)) {
             sendAcknowledgedRelease(taskId, task.getPlacement());
             relayRelease(task);
-        } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner) && !leases.isRevoked(host)) {
+        } else if (MoveState.of(task) instanceof MoveState.Starting(Placement winner) && !mustStop(task)) {
             if (Checkpoints.hasBlob(task.getCheckpoint())
                     && !winner.getCommitted()
                     && !winner.getConfirmed()
@@ -70,7 +77,10 @@ final class HostInstructor {
                 // The confirm takes effect only once the checkpoint has arrived, which may outlast the hold.
                 sendPrepare(task, winner, Prepare.newBuilder());
             }
-            sendConfirm(task);
+            // It would start without the newer state that is being fetched.
+            if (!stateFetches.isFetching(taskId)) {
+                sendConfirm(task);
+            }
         } else {
             // A revoked host that comes back can hand its tasks over without the wait, or the witnesses.
             context.send(

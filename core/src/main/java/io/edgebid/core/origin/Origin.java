@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
@@ -56,11 +57,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.context = context;
         this.leases = leases;
         this.events = events;
-        this.hosts = new HostInstructor(context, peers, leases);
         this.forwarding = new ForwardingUplink(context);
         this.writer = new TaskWriter(context, requests, events, forwarding);
         this.results = new ResultRecorder(context, writer);
-        this.stateFetches = new StateFetches(context);
+        this.stateFetches = new StateFetches(context, writer);
+        this.hosts = new HostInstructor(context, peers, leases, stateFetches);
         this.preparations = new Preparations(context, leases, hosts, forwarding, writer, events);
         this.driver = new PreparationDriver(context, hosts, preparations);
         this.tasks = context.getLedger().getTasks();
@@ -131,7 +132,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             case PLACEMENT_PHASE_COMPLETED -> handleCompletion(task, status);
             case PLACEMENT_PHASE_RETURNED -> takeBack(task, status);
             case PLACEMENT_PHASE_SUSPENDED -> {
-                if (current && leases.isRevoked(site)) {
+                if (current && hosts.mustStop(task)) {
                     takeBack(task, status);
                 } else if (current) {
                     TaskRecord.Builder suspended = writer.answerPlaced(task.toBuilder(), Start.FAULT)
@@ -416,7 +417,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             changed.setCheckpoint(status.getCheckpoint());
         }
         if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
-            ResultRecorder.checkStart(changed, status);
+            ResultRecorder.checkStart(changed.clearStateAwaited(), status);
             writer.answerPlaced(changed.clearPreviousSpec(), Start.STARTED);
             if (changed.hasOwedMove() && Placements.completesOwedMove(changed, context.getSiteId())) {
                 changed.clearOwedMove();
@@ -442,13 +443,16 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             takeBack(continued.build(), status);
             return;
         }
-        // The answer to an open request replaces the move that is owed.
-        TaskSpec declared = task.hasRequest() ? task.getSpec() : Placements.getDeclaredSpec(task);
         // If the report of its start was lost, an open request is answered from this one.
         Placement.Builder completed = task.getPlacement().toBuilder()
                 .setMachine(status.getMachine())
                 .setFencingToken(status.getFencingToken());
-        end(task.toBuilder().setSpec(declared).setPlacement(completed).build(), TaskState.TASK_STATE_COMPLETED);
+        end(
+                task.toBuilder()
+                        .setSpec(getFinalSpec(task))
+                        .setPlacement(completed)
+                        .build(),
+                TaskState.TASK_STATE_COMPLETED);
     }
 
     private void handleObsoleteStatus(@Nullable TaskRecord task, String site, PlacementStatus status) {
@@ -475,21 +479,33 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
     }
 
-    /** A pending task keeps its old version after a failed preparation, but not once that version has completed. */
+    /** A task keeps its old version until the new one is prepared, but not once the old one has completed. */
     private void applyOwedUpdateIfCompleted(PlacementStatus status) {
         TaskRecord task = tasks.findById(status.getAttempt().getTaskId());
         if (task == null
-                || task.getState() != TaskState.TASK_STATE_PENDING
+                || TaskTable.hasEnded(task)
+                || task.getVersionCompleted()
                 || !Placements.completesCurrentVersion(task, status)) {
             return;
         }
-        TaskRecord.Builder updated = task.toBuilder().setSpec(Placements.getDeclaredSpec(task));
-        if (Placements.continuesAfterCompletion(task, status)) {
+        TaskRecord.Builder updated = task.toBuilder().setSpec(getFinalSpec(task));
+        if (!Placements.continuesAfterCompletion(task, status)) {
+            end(
+                    writer.answerPlaced(updated, Start.FAULT)
+                            .setCompletedElsewhere(task.hasPlacement())
+                            .build(),
+                    TaskState.TASK_STATE_COMPLETED);
+        } else if (!task.hasPlacement()) {
             updated.getOwedMoveBuilder().clearPreparationFailed();
             writer.saveTask(updated);
-        } else {
-            end(updated.build(), TaskState.TASK_STATE_COMPLETED);
+        } else if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            hosts.instructHost(writer.saveTask(task.toBuilder().setVersionCompleted(true)));
         }
+    }
+
+    /** The answer to an open request replaces the move that is owed. */
+    private static TaskSpec getFinalSpec(TaskRecord task) {
+        return task.hasRequest() ? task.getSpec() : Placements.getDeclaredSpec(task);
     }
 
     /** The host has released the task, or its hold expired before the confirm arrived. */
@@ -529,7 +545,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task.getPlacement().getRunningTimeMs() > task.getCheckpoint().getElapsedMs()) {
             task.getCheckpointBuilder().setElapsedMs(task.getPlacement().getRunningTimeMs());
         }
+        if (task.getVersionCompleted() && task.hasOwedMove()) {
+            task.getOwedMoveBuilder().clearPreparationFailed();
+        }
         boolean fetching = stateFetches.isFetching(task.getSpec().getId());
+        task.setStateAwaited(fetching && context.getLedger().hasFormat(Formats.RELEASE_0_5));
         if (fetching) {
             preparations.dropWinner(task, AbortCause.ofFailure("the task waits for its last state from a witness"));
         }

@@ -51,7 +51,8 @@ public final class ResultRecorder {
         boolean stopped = !late && Checkpoints.isStopped(status);
         if (needsState(status)) {
             changed.setCheckpoint(Checkpoints.raiseElapsed(
-                    status.getCheckpoint(), task.getCheckpoint().getElapsedMs()));
+                            status.getCheckpoint(), task.getCheckpoint().getElapsedMs()))
+                    .clearStateAwaited();
             if ((!task.hasPlacement() || stopped) && task.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {
                 changed.clearCheckpointError();
             }

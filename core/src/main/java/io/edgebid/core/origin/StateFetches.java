@@ -1,9 +1,12 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,11 +15,13 @@ import java.util.SequencedMap;
 /**
  * The large states that an origin is fetching from a witness or from a previous host. A task that restarted meanwhile
  * would lose its state. It waits while the status is repeated, and the states of its host keep arriving.
+ * The record of a pending task notes that wait, so that the next leader gives the status time to be repeated.
  */
 public final class StateFetches {
     private record Fetch(String host, BlobReference blob, long reportNanos) {}
 
     private final LeaderContext context;
+    private final TaskWriter writer;
 
     /** In the order of their last reports. */
     private final SequencedMap<String, Fetch> fetchesByTaskId = new LinkedHashMap<>();
@@ -24,8 +29,9 @@ public final class StateFetches {
     /** When a state of the host last arrived, or the first of its open fetches began. */
     private final Map<String, Long> progressNanosByHost = new HashMap<>();
 
-    StateFetches(LeaderContext context) {
+    StateFetches(LeaderContext context, TaskWriter writer) {
         this.context = context;
+        this.writer = writer;
     }
 
     /** Call it for each repetition of a status whose blob is needed. */
@@ -40,6 +46,14 @@ public final class StateFetches {
         fetchesByTaskId.putLast(
                 status.getAttempt().getTaskId(),
                 new Fetch(host, status.getCheckpoint().getBlob(), context.getNowNanos()));
+        TaskRecord task =
+                context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
+        if (task != null
+                && (task.getState() == TaskState.TASK_STATE_PENDING || MoveState.of(task) instanceof MoveState.Starting)
+                && !task.getStateAwaited()
+                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            writer.saveTask(task.toBuilder().setStateAwaited(true));
+        }
     }
 
     /** The status's blob is stored. */
@@ -57,10 +71,17 @@ public final class StateFetches {
     /** Returns whether the task's restart should wait. */
     public boolean isFetching(String taskId) {
         Fetch fetch = fetchesByTaskId.get(taskId);
-        return fetch != null
-                && !isAbandoned(fetch)
+        if (fetch == null) {
+            return context.getAge(context.getStartNanos()) <= Timing.OUTAGE_TIMEOUT && isAwaited(taskId);
+        }
+        return !isAbandoned(fetch)
                 && context.getAge(progressNanosByHost.getOrDefault(fetch.host(), Timing.NEVER))
                         < 2 * Timing.LINK_TIMEOUT;
+    }
+
+    private boolean isAwaited(String taskId) {
+        TaskRecord task = context.getLedger().getTasks().findById(taskId);
+        return task != null && task.getStateAwaited();
     }
 
     private boolean isAbandoned(Fetch fetch) {

@@ -39,6 +39,9 @@ final class TaskWriter {
         if (!builder.getPreparation().getSourceRunning() && !builder.hasOwedMove()) {
             builder.clearCutoverDeadline();
         }
+        if (!Placements.isOwedNewSpec(builder)) {
+            builder.clearVersionCompleted();
+        }
         forwarding.update(builder);
         TaskRecord task = builder.build();
         TaskRecord previous =

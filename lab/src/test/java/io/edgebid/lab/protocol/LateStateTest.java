@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node returns with the final state of a task that has been placed again. That state is used, or shown as lost. */
@@ -119,16 +120,73 @@ class LateStateTest extends AbstractCheckpointTest {
 
     @Test
     void pendingTaskWaitsForTheLargeLateStateOfItsPreviousHost() {
-        startTaskAtHost(100_000, SPARE);
-        city.partitionSites(SPARE);
-        stopIsolatedWorker();
-        city.advanceMillis(5000);
+        startPendingTaskBesideACutOffSite(100_000);
         FrameCapture chunks = city.interceptFrames(isTo(ORIGIN).and(AbstractCheckpointTest::isChunk));
         restartWorker();
         city.advanceMillis(5000);
 
         awaitNextExecution(chunks::stopCapture, 5000);
 
+        assertNoStateLost(TASK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newLeaderKeepsWaitingForALargeLateState(boolean relayed) {
+        startPendingTaskBesideACutOffSite(100_000);
+        FrameCapture chunks = city.interceptFrames(isTo(ORIGIN).and(AbstractCheckpointTest::isChunk));
+        restartWorker();
+        if (relayed) {
+            city.cutLink(ORIGIN, HOST);
+        }
+        city.advanceMillis(5000);
+
+        FrameCapture statuses = city.interceptFrames(isTo(ORIGIN)
+                .and(hasMessage(message ->
+                        message.hasRelayedStatus() || message.getStatus().getEpoch() != 0)));
+        city.getLeader(ORIGIN).kill();
+        city.advanceMillis(1500);
+        statuses.stopCapture();
+        city.advanceMillis(4000);
+        chunks.stopCapture();
+        city.advanceMillis(5000);
+
+        assertThat(states.listExecutions(TASK)).hasSize(2);
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void newLeaderRestartsATaskWhoseAwaitedStateIsNeverRepeated() {
+        startPendingTaskBesideACutOffSite(100_000);
+        city.interceptFrames(isTo(ORIGIN).and(AbstractCheckpointTest::isChunk));
+        restartWorker();
+        city.advanceMillis(1000);
+        city.partitionSites(HOST);
+
+        awaitNextExecution(city.getLeader(ORIGIN)::kill, 5000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,false", "100,true", "100000,false", "100000,true"})
+    void returningOriginRestartsAPendingTaskFromAStateThatArrivedDuringItsOutage(int size, boolean hostLost) {
+        startTaskAtHost(size, ORIGIN);
+        SimulatedNode ownWorker = city.getNode(ORIGIN, WORKER);
+        ownWorker.kill();
+        stopIsolatedWorker();
+        city.advanceMillis(5000);
+        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TaskState.TASK_STATE_PENDING);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::kill);
+        restartWorker();
+        city.advanceMillis(15_300);
+        city.listNodes(hostLost ? HOST : SPARE).forEach(SimulatedNode::kill);
+        FrameCapture chunks = city.interceptFrames(isTo(ORIGIN).and(AbstractCheckpointTest::isChunk));
+
+        startSite(ORIGIN);
+        city.advanceMillis(6000);
+        chunks.stopCapture();
+        city.advanceMillis(5000);
+
+        assertThat(states.listExecutions(TASK)).hasSize(2);
         assertNoStateLost(TASK);
     }
 
@@ -180,6 +238,13 @@ class LateStateTest extends AbstractCheckpointTest {
 
         assertExecutionSites(TASK, HOST, HOST);
         assertNoStateLost(TASK);
+    }
+
+    private void startPendingTaskBesideACutOffSite(int size) {
+        startTaskAtHost(size, SPARE);
+        city.partitionSites(SPARE);
+        stopIsolatedWorker();
+        city.advanceMillis(5000);
     }
 
     private void stopCityWithTheHostLast() {

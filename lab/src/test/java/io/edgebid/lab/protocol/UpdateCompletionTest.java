@@ -6,23 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The completion of one version of a task does not end an acknowledged later one. */
 class UpdateCompletionTest extends AbstractUpdateTest {
     private static final int OLD_DURATION_MS = 6000;
+
+    private static final int RERUN_DURATION_MS = 30_000;
 
     private int expectedRerunCount;
 
@@ -228,6 +234,44 @@ class UpdateCompletionTest extends AbstractUpdateTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void lateCompletionStopsTheRerunOfAVersionWhoseUpdateIsOwed(boolean preparationFails, boolean failover) {
+        RecordedExecution rerun = startRerunAndUpdate(createTask(TASK).setModel("other"), preparationFails);
+
+        city.healCuts();
+        if (failover) {
+            // The next leader must stop it, although the completion is acknowledged and never repeated.
+            CityFixture.FrameCapture releases =
+                    city.recordFrames(CityFixture.isTo(HOST).and(CityFixture.hasMessage(SiteMessage::hasRelease)));
+            CityFixture.FrameCapture suspends = city.interceptFrames(
+                    CityFixture.hasMessage(SiteMessage::hasSuspend).and(CityFixture.isTo(SPARE)));
+            releases.awaitFrame();
+            city.getLeader(ORIGIN).kill();
+            suspends.stopCapture();
+        }
+        city.runUntil(rerun::wasStopped, 4000);
+        city.advanceMillis(5000);
+
+        assertRunningNewVersion();
+        assertThat(states.listExecutions(TASK)).hasSize(3);
+        assertThat(states.listExecutions(TASK).getLast().getInitialState()).isEqualTo(rerun.getLastState());
+    }
+
+    @Test
+    void lateCompletionEndsARerunWhoseUpdateLeavesNoRunningTime() {
+        RecordedExecution rerun = startRerunAndUpdate(
+                createTask(TASK).setDurationMs(RERUN_DURATION_MS).setModel("other"), /* preparationFails= */ false);
+
+        city.healCuts();
+        city.runUntil(rerun::wasStopped, 4000);
+        city.advanceMillis(2000);
+
+        assertThat(getTask().getState()).isEqualTo(TaskState.TASK_STATE_COMPLETED);
+        assertThat(getTask().getSpec().getModel()).isEqualTo("other");
+        assertThat(states.listExecutions(TASK)).hasSize(2);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 4000})
     void lateCompletionOfAnEarlierVersionIsIgnored(int preparationStallMillis) {
         startReadyTaskAt(HOST, createTask(TASK).setDurationMs(OLD_DURATION_MS));
@@ -265,6 +309,34 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         city.advanceMillis(500);
         city.getNode(site, WORKER).cutPower();
         chunks.stopCapture();
+    }
+
+    /** The old version completes at a host that is cut off, and runs again at the spare site with most of its time left. */
+    private RecordedExecution startRerunAndUpdate(TaskSpec.Builder update, boolean preparationFails) {
+        stateSize = 100;
+        startCity(CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(createSiteWithPolicy(SPARE, 2, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 2, NO_CACHE)));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setDurationMs(RERUN_DURATION_MS), HOST), HOST);
+        awaitReady(TASK);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(2000);
+        CityFixture.FrameCapture relayed = city.interceptFrames(
+                CityFixture.isFrom(HOST).and(CityFixture.hasMessage(SiteMessage::hasRelayedStatus)));
+        city.runUntil(states.listExecutions(TASK).getFirst()::wasStopped, RERUN_DURATION_MS);
+        city.partitionSites(HOST);
+        relayed.stopCapture();
+        expectedRerunCount = 1;
+        RecordedExecution rerun = awaitNextExecution(() -> restartSite(ORIGIN), 20_000);
+        awaitReady(TASK);
+        stallPreparations(20_000);
+        if (preparationFails) {
+            failPreparations(SPARE, 500);
+        }
+        assertThat(putTask(update).getPreparing()).isTrue();
+        city.advanceMillis(2000);
+        return rerun;
     }
 
     /** The lost winner rules out a cutover before the old duration ends. */
