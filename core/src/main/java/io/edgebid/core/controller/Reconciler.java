@@ -9,6 +9,7 @@ import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.CommitteeState;
 import io.edgebid.core.proto.ErrorCode;
@@ -60,7 +61,8 @@ final class Reconciler {
         for (Reservation reservation :
                 ledger.getReservations().streamHosted(_ -> true).toList()) {
             if (!context.isLocal(reservation.getOrigin())
-                    && reservation.getState() != ReservationState.RESERVATION_STATE_COMPLETED) {
+                    && reservation.getState() != ReservationState.RESERVATION_STATE_COMPLETED
+                    && !isConfirmedByThisGroup(reservation)) {
                 if (reservation.getExecutionId() == 0) {
                     context.removeReservation(reservation);
                 } else {
@@ -70,6 +72,11 @@ final class Reconciler {
                 context.endTransaction();
             }
         }
+    }
+
+    /** A rollback can be reported long after this group's start, when an origin has confirmed its guest again. */
+    private boolean isConfirmedByThisGroup(Reservation reservation) {
+        return reservation.getGroupNonce() != 0 && reservation.getGroupNonce() == ledger.getGroupNonce();
     }
 
     /** Counts a worker without a lease too, since the ledger may name another process of its node. */
@@ -96,11 +103,18 @@ final class Reconciler {
         // As a host, this site would offer capacity that an unknown execution still uses.
         return !context.isReconciling()
                 || switch (message.getBodyCase()) {
-                    case ANNOUNCEMENT, AWARD, PREPARE, CHECKPOINT_REQUEST, CONFIRM, SUSPEND, RELEASE, CLAIMS -> false;
+                    case ANNOUNCEMENT, AWARD, PREPARE, CHECKPOINT_REQUEST, CONFIRM, CLAIMS -> false;
+                    case SUSPEND -> isKeptGuest(site, message.getSuspend().getAttempt());
+                    case RELEASE -> isKeptGuest(site, message.getRelease().getAttempt());
                     case RELAYED_RELEASE ->
                         !context.isLocal(message.getRelayedRelease().getHost());
                     default -> true;
                 };
+    }
+
+    private boolean isKeptGuest(String origin, Attempt attempt) {
+        Reservation reservation = ledger.getReservations().findByAttempt(origin, attempt);
+        return reservation != null && isConfirmedByThisGroup(reservation);
     }
 
     void tick(SiteLeaseGrantor grantor, SiteLeaseGrantor.Listener listener) {
@@ -129,7 +143,13 @@ final class Reconciler {
                 "site %s was restored, recovered or rolled back, and waits until the executions that it has forgotten have stopped"
                         .formatted(context.getSiteId());
         List<String> sites = leases.listAwaitedSites();
-        if (!sites.isEmpty()) {
+        List<String> unlistedSites = sites.stream()
+                .filter(site -> !context.getDirectory().containsSite(site))
+                .toList();
+        if (!unlistedSites.isEmpty()) {
+            detail += "; copy the city's current files to all machines, since only other sites list these: "
+                    + String.join(", ", unlistedSites);
+        } else if (!sites.isEmpty()) {
             detail +=
                     ("; reconnect all but one of the sites below, or stop each and run 'edgebid site remove SITE --force"
                                     + " --site %s': %s")

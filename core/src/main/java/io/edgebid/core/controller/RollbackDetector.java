@@ -5,6 +5,7 @@ import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
@@ -53,7 +54,7 @@ final class RollbackDetector {
         if (envelope.getUncheckedPositionsCount() > 0
                 && ledger.getGroupNonce() != 0
                 && !ledger.mayLackEntries()
-                && envelope.getUncheckedPositionsList().stream().anyMatch(ledger::lacksPosition)) {
+                && envelope.getUncheckedPositionsList().stream().anyMatch(this::isLost)) {
             detected = true;
             context.setReconciling(true);
             context.write(LedgerRecord.newBuilder().setPutRollbackDetected(true));
@@ -67,6 +68,15 @@ final class RollbackDetector {
                 && haveAllReplied()) {
             context.setAwaitingPeers(false);
         }
+    }
+
+    private boolean isLost(LedgerPosition position) {
+        // Only a restore by release 0.4.0, as in a downgrade, takes the term to the minimum epoch and sets no minimum
+        // term.
+        long minimumEpoch = ledger.getTasks().getMinimumEpoch();
+        boolean restoredSince =
+                ledger.getMinimumTerm() == 0 && minimumEpoch <= ledger.getTerm() && position.getTerm() < minimumEpoch;
+        return !restoredSince && ledger.lacksPosition(position);
     }
 
     /** A site that is cut off must still restart its own tasks. */

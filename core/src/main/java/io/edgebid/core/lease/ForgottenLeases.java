@@ -15,7 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Ends every site lease that an origin may have granted in entries that it has lost. Any other site may be a host, with any
@@ -23,12 +25,14 @@ import java.util.function.Predicate;
  *
  * <p>A host renews only its newest generation, so each site is given one that is never granted. For a site that does not
  * reply, all the others revoke that generation, and so every earlier one. Two such sites could renew each other.
+ *
+ * <p>The directory may be as old as the backup. A site that only other sites list counts as one that does not reply.
  */
 public final class ForgottenLeases {
     private record Revocation(String site, String host) {}
 
     private final LeaderContext context;
-    private final List<String> sites;
+    private final long siteIdsDigest;
     private final Predicate<String> isVerified;
     private final long generationId;
     private final Set<String> removedSites = new HashSet<>();
@@ -36,6 +40,10 @@ public final class ForgottenLeases {
     /** When what a site had granted to a host, or accepted as that host, is over. */
     private final Map<Revocation, Long> expiryNanosByRevocation = new HashMap<>();
 
+    /** For each site that has compared its directory with this one's, the sites that only its own lists. */
+    private final Map<String, List<String>> unlistedSitesByPeer = new TreeMap<>();
+
+    private List<String> sites;
     private Set<String> stoppingHosts = Set.of();
     private long requestNanos = Timing.NEVER;
 
@@ -43,11 +51,18 @@ public final class ForgottenLeases {
     public ForgottenLeases(LeaderContext context, Predicate<String> isVerified) {
         this.context = context;
         this.isVerified = isVerified;
-        this.sites = context.getDirectory().getSites().stream()
-                .map(Site::id)
-                .filter(site -> !context.isLocal(site))
-                .toList();
+        this.siteIdsDigest = context.getDirectory().computeSiteIdsDigest();
+        this.sites = listOtherSites();
         this.generationId = context.generateId();
+    }
+
+    private List<String> listOtherSites() {
+        return Stream.concat(
+                        context.getDirectory().getSites().stream().map(Site::id),
+                        unlistedSitesByPeer.values().stream().flatMap(List::stream))
+                .filter(site -> !context.isLocal(site))
+                .distinct()
+                .toList();
     }
 
     /** Repeats the requests that have had no reply, except for the hosts that must still run their tasks. */
@@ -62,18 +77,33 @@ public final class ForgottenLeases {
         List<String> silentHosts = sites.stream()
                 .filter(host -> !hasReplied(host) && !stoppingHosts.contains(host))
                 .toList();
-        silentHosts.forEach(this::replaceGeneration);
+        silentHosts.stream().filter(context.getDirectory()::containsSite).forEach(this::replaceGeneration);
+        // A site that lists others is asked again, since its own directory may be the outdated one.
+        sites.stream()
+                .filter(site -> hasReplied(site) || stoppingHosts.contains(site))
+                .filter(site ->
+                        context.getDirectory().containsSite(site) && !List.of().equals(unlistedSitesByPeer.get(site)))
+                .forEach(site -> sendRequest(site, site, /* revoke= */ false));
         if (silentHosts.stream().filter(host -> !removedSites.contains(host)).count() <= 1) {
             for (String host : silentHosts) {
                 sites.stream()
                         .filter(witness -> hasReplied(witness) && !hasRevoked(witness, host))
-                        .forEach(witness -> requestRevocation(witness, host));
+                        .forEach(witness -> sendRequest(witness, host, /* revoke= */ true));
             }
         }
     }
 
     public void handleReply(String site, WitnessReply reply) {
         String host = reply.getLease().getHost();
+        if (reply.getLease().equals(createLeaseId(site))) {
+            List<String> unlisted = reply.getSiteIdsList().stream()
+                    .filter(id -> !context.getDirectory().containsSite(id))
+                    .toList();
+            List<String> previous = unlistedSitesByPeer.put(site, unlisted);
+            if (!unlisted.equals(previous == null ? List.of() : previous)) {
+                sites = listOtherSites();
+            }
+        }
         if (reply.getRevoked() && reply.getLease().equals(createLeaseId(host))) {
             long remainingNanos = site.equals(host) ? Timing.SITE_LEASE : reply.getRemainingNanos();
             expiryNanosByRevocation.merge(
@@ -104,7 +134,7 @@ public final class ForgottenLeases {
     }
 
     private boolean isOverAt(String host) {
-        return isVerified.test(host)
+        return (isVerified.test(host) && unlistedSitesByPeer.containsKey(host))
                 || hasExpired(host, host)
                 || sites.stream().allMatch(witness -> witness.equals(host) || hasExpired(witness, host));
     }
@@ -131,17 +161,17 @@ public final class ForgottenLeases {
         SiteMessage.Builder generation =
                 SiteMessage.newBuilder().setLeaseGrant(LeaseGrant.newBuilder().setLease(createLeaseId(host)));
         context.send(host, generation);
-        requestRevocation(host, host);
+        sendRequest(host, host, /* revoke= */ true);
         context.send(host, generation);
     }
 
-    private void requestRevocation(String site, String host) {
-        context.send(
-                site,
-                SiteMessage.newBuilder()
-                        .setWitnessRequest(WitnessRequest.newBuilder()
-                                .setLease(createLeaseId(host))
-                                .setRevoke(true)));
+    private void sendRequest(String site, String host, boolean revoke) {
+        WitnessRequest.Builder request =
+                WitnessRequest.newBuilder().setLease(createLeaseId(host)).setRevoke(revoke);
+        if (site.equals(host)) {
+            request.setSiteIdsDigest(siteIdsDigest);
+        }
+        context.send(site, SiteMessage.newBuilder().setWitnessRequest(request));
     }
 
     private LeaseId createLeaseId(String host) {

@@ -67,11 +67,15 @@ public final class Witness {
         }
         // An earlier leader may have granted until this term began.
         long lastGrantNanos = grantNanos.getOrDefault(SitePair.of(lease), context.getStartNanos());
+        WitnessReply.Builder reply = WitnessReply.newBuilder();
+        if (request.hasSiteIdsDigest()
+                && request.getSiteIdsDigest() != context.getDirectory().computeSiteIdsDigest()) {
+            context.getDirectory().getSites().forEach(site -> reply.addSiteIds(site.id()));
+        }
         context.send(
                 origin,
                 SiteMessage.newBuilder()
-                        .setWitnessReply(WitnessReply.newBuilder()
-                                .setLease(lease)
+                        .setWitnessReply(reply.setLease(lease)
                                 .setSilenceNanos(context.getObservedAge(lastGrantNanos))
                                 .setRevoked(context.getLedger().isRevoked(lease))
                                 .setRemainingNanos(Math.max(

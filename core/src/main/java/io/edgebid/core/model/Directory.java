@@ -1,11 +1,14 @@
 package io.edgebid.core.model;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** An immutable list of a city's sites. It says nothing about load or round trips. */
 public final class Directory {
@@ -37,6 +40,14 @@ public final class Directory {
     /** As {@link #getSite}, but for an id from the ledger: a site that is not listed has no machine and never replies. */
     public Site getSiteOrAbsent(String siteId) {
         return containsSite(siteId) ? getSite(siteId) : new Site(siteId, "", 0, List.of());
+    }
+
+    /** Returns a value that is equal for two directories with the same site ids. */
+    public long computeSiteIdsDigest() {
+        String ids = sitesById.keySet().stream().sorted().collect(Collectors.joining("\n"));
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteString.copyFromUtf8(ids).toByteArray());
+        return checksum.getValue();
     }
 
     public Collection<Site> getSites() {

@@ -1,9 +1,11 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
@@ -81,6 +83,30 @@ class HalfConnectedLeaderTest extends AbstractProtocolTest {
         city.advanceMillis(5000);
 
         assertThat(city.getLeader(HOST)).isSameAs(leader);
+    }
+
+    /** Its leader cannot tell this from the loss of its own packets alone, but a successor that was never heard stays. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750, 1000, 1250, 1500, 1750})
+    void oneWayCutOfAWholeSiteCostsAtMostOneHandover(int delayMillis) {
+        startHost();
+        assertPlaced(submitToHost(HOST, createTask("own"), HOST), HOST);
+        TaskSpec.Builder returning = createTask("returning").setOriginLeaseRequired(true);
+        assertPlaced(submitToHost(HOST, returning, SPARE), SPARE);
+        city.advanceMillis(3000 + delayMillis);
+        CityFixture.FrameCapture notices =
+                city.recordFrames(isFrom(HOST).and(sent -> sent.frame().hasLeaderNotice()));
+
+        city.changeLinks(faults -> faults.withPartition(List.of(HOST), null, /* oneWay= */ true));
+        city.advanceMillis(10_000);
+        assertThat(city.listRunningSites("returning")).containsExactly(HOST);
+        city.advanceMillis(90_000);
+
+        assertThat(notices.listFrames().stream()
+                        .map(sent -> sent.frame().getLeaderNotice().getTerm())
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(2);
+        assertExecutionSites("own", HOST);
     }
 
     private NodeId startSite(int machineCount) {

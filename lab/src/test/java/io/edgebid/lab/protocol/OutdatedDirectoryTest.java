@@ -54,6 +54,72 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
         assertExecutionsInTurn(ORIGIN, ORIGIN);
     }
 
+    @Test
+    void restoredOriginEndsTheLeaseOfAHostThatItsDirectoryLacks() throws IOException {
+        startCity(WITNESS);
+
+        restoreWithoutSites(HOST);
+
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    /** Those two could renew each other's leases. */
+    @Test
+    void restoredOriginWaitsForItsFilesIfItsDirectoryLacksTwoSites() throws IOException {
+        startCity(WITNESS, "second", "third");
+
+        restoreWithoutSites(HOST, "second");
+
+        assertExecutionsInTurn(ORIGIN, HOST);
+        assertThat(requestSiteView(ORIGIN).getError().getDetail()).contains("current files", HOST, "second");
+        replaceDirectory(List.of(), ORIGIN);
+        city.advanceMillis(15_000);
+        assertExecutionsInTurn(ORIGIN, HOST, ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: only a site that it knows can tell a restored origin what its directory lacks",
+            withExceptions = AssertionError.class)
+    void restoredOriginThatKnowsNoOtherSiteStartsNothingBesideATaskThatHasMoved() throws IOException {
+        startCity(WITNESS);
+
+        restoreWithoutSites(HOST, WITNESS);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+    }
+
+    /** The host still lists them. One such site delays nothing, and two only until the host has its files. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void deletedSitesDoNotBlockARestore(int deletedCount) throws IOException {
+        startCity("first", "second");
+        List<String> deletedSites = List.of("first", "second").subList(0, deletedCount);
+        city.submitTask(ORIGIN, createTask(TASK));
+        backUpSite(ORIGIN);
+        deletedSites.forEach(this::stopSite);
+
+        restoreSite(ORIGIN);
+        replaceDirectory(deletedSites, ORIGIN);
+        if (deletedCount > 1) {
+            city.advanceMillis(8000);
+            replaceDirectory(deletedSites, HOST);
+        }
+        city.advanceMillis(8000);
+
+        assertExecutionsInTurn(ORIGIN, ORIGIN);
+    }
+
+    private void restoreWithoutSites(String... omittedSites) throws IOException {
+        city.submitTask(ORIGIN, createTask(TASK));
+        backUpSite(ORIGIN);
+        city.offloadTask(ORIGIN, TASK);
+        city.advanceMillis(4000);
+        restoreSite(ORIGIN);
+        replaceDirectory(List.of(omittedSites), ORIGIN);
+        city.advanceMillis(20_000);
+    }
+
     private void splitOffOutdatedVoters(boolean appended, boolean committeeHeard) {
         city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
         city.getNode(ORIGIN, 4).cutPower();

@@ -287,6 +287,25 @@ class RollbackTest extends AbstractRepairTest {
     }
 
     @Test
+    void guestThatWasConfirmedAgainSurvivesALateReportOfItsHostsRollback() {
+        reportRollbackOfTheHostLate();
+
+        city.advanceMillis(20_000);
+
+        assertExecutionsInTurn(HOST, HOST, HOST);
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+    }
+
+    @Test
+    void cancelStopsSuchAGuestWhileItsHostReconciles() {
+        reportRollbackOfTheHostLate();
+
+        city.cancelTask(ORIGIN, TASK);
+
+        city.runUntil(() -> city.listRunningSites(TASK).isEmpty(), 1000);
+    }
+
+    @Test
     void guestThatItsHostHasDroppedRunsAgainWithoutTheWitness() throws IOException {
         startCity(WITNESS);
         submitToHost();
@@ -437,6 +456,23 @@ class RollbackTest extends AbstractRepairTest {
         city.advanceMillis(15_000);
 
         assertExecutionsInTurn(ORIGIN, HOST, ORIGIN, HOST);
+    }
+
+    /** The origin restarts too, so only the witness remembers the lost entries. */
+    private void reportRollbackOfTheHostLate() {
+        startCity(WITNESS);
+        submitToHost();
+        takeSnapshot(HOST);
+        restartSite(HOST);
+        city.advanceMillis(10_000);
+        city.cutLink(HOST, WITNESS);
+        restartSite(ORIGIN);
+        restartSite(HOST, DiskState.STALE);
+        city.advanceMillis(15_000);
+        assertExecutionsInTurn(HOST, HOST, HOST);
+        city.healCuts();
+        city.recordFrames(sent -> sent.frame().getLeaderNotice().getReconciling())
+                .awaitFrame();
     }
 
     private void rollBackAcrossARestore() throws IOException {

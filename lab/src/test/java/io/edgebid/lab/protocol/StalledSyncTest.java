@@ -3,8 +3,11 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
@@ -12,10 +15,12 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
 import io.edgebid.node.replication.SnapshotInterval;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk stalls just as its node replaces a file. That stops none of the node's tasks. */
 class StalledSyncTest extends AbstractCheckpointTest {
@@ -95,6 +100,26 @@ class StalledSyncTest extends AbstractCheckpointTest {
         follower.shutDown();
 
         city.runUntil(() -> !follower.isAlive(), 10_000);
+    }
+
+    /** A change of the directory starts a term. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a site's only voter syncs on its event loop when it starts to lead",
+            withExceptions = AssertionError.class)
+    void onlyVoterAnswersInTimeIfItsDiskStallsAtTheStartOfATerm() {
+        city = CityFixture.builder().addSite(ORIGIN, 1, 1).addSite(HOST, 1, 1).startCity();
+        SimulatedNode node = city.getNode(ORIGIN, 0);
+        node.stallDisk(Timing.fromMillis(STALL_MILLIS));
+        node.replaceDirectory(
+                new Directory(List.of(city.getSimulation().getDirectory().getSite(ORIGIN))));
+        city.advanceMillis(100);
+
+        CompletableFuture<ClientReply> reply = new CompletableFuture<>();
+        node.sendRequest(ClientRequest.newBuilder().setGetSite(true).build(), reply::complete);
+        city.advanceMillis(2000);
+
+        assertThat(reply).isDone();
     }
 
     private void startTaskAndStall(SimulatedNode node, int renameNumber) {

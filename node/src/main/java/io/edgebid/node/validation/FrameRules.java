@@ -9,6 +9,7 @@ import io.edgebid.api.ApiLimits;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Device;
+import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
@@ -146,6 +147,8 @@ final class FrameRules {
             entry(".witnesses", 16),
             entry(".witness_nonces", 16),
             entry(".voters", 16),
+            entry(".unchecked_positions", 64),
+            entry("WitnessReply.site_ids", Directory.MAX_SITE_COUNT),
             entry(".quotas", 64),
             entry("TaskDiff.fields", 64),
             entry("CandidateView.further_shortages", FRAME_BOUNDED),
