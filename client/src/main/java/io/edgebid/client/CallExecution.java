@@ -98,15 +98,23 @@ final class CallExecution<T> implements RetryLoop.Environment {
     @Override
     public void sendAttempt(int nodeIndex) {
         Future<Response> response = nodes.get(nodeIndex)
-                .sendRequest(
-                        () -> {
-                            unrejectedCount++;
-                            return call.createRequest(NANOSECONDS.toMillis(getAgeNanos()));
-                        },
-                        call.policy(),
-                        /* newConnectionRequired= */ false);
+                .sendRequest(this::createRequest, call.policy(), /* newConnectionRequired= */ false);
         openAttempts.add(response);
         response.addListener(_ -> finishAttempt(nodeIndex, response));
+    }
+
+    /** Returns null once the call has failed, since its caller may have made later changes that this one would undo. */
+    private @Nullable Request createRequest() {
+        long ageMs = NANOSECONDS.toMillis(getAgeNanos());
+        if (ageMs >= call.policy().timeoutMs) {
+            // After a pause of this process, a connection can be ready before the timer has run.
+            finish();
+        }
+        if (result.isCompletedExceptionally()) {
+            return null;
+        }
+        unrejectedCount++;
+        return call.createRequest(ageMs);
     }
 
     @Override
@@ -128,7 +136,9 @@ final class CallExecution<T> implements RetryLoop.Environment {
             } catch (InvalidInputException e) {
                 recordFailure(nodeIndex, e.getMessage());
             }
-        } else if (!stale && !response.isCancelled()) {
+        } else if (!stale
+                && !response.isCancelled()
+                && !(response.cause() instanceof NodeConnections.UnsentRequestException)) {
             recordFailure(nodeIndex, response.cause().getMessage());
         }
         retryLoop.finishAttempt(nodeIndex, /* repeatable= */ stale);
@@ -155,10 +165,6 @@ final class CallExecution<T> implements RetryLoop.Environment {
             recordFailure(nodeIndex, problem.detail());
         } else {
             result.completeExceptionally(new ApiException(problem));
-            if (unrejectedCount == 0) {
-                // An attempt that is still connecting must not be sent now.
-                closeAttempts();
-            }
         }
     }
 
@@ -187,7 +193,10 @@ final class CallExecution<T> implements RetryLoop.Environment {
         if (deadlineTimer != null) {
             deadlineTimer.cancel(false);
         }
-        if (!openAttempts.isEmpty() && !loop.isShuttingDown()) {
+        if (result.isCompletedExceptionally() && !call.method().equals(HttpMethod.GET)) {
+            // A request that is still in a socket's buffer must not arrive after the caller's next change.
+            closeAttempts();
+        } else if (!openAttempts.isEmpty() && !loop.isShuttingDown()) {
             var _ = loop.schedule(this::closeAttempts, LINGER_NANOS, NANOSECONDS);
         }
     }

@@ -43,6 +43,7 @@ import java.util.SequencedSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 connection, which carries all requests to its node. Confined to one event loop. */
 final class Http2Session extends Http2EventAdapter {
@@ -74,7 +75,7 @@ final class Http2Session extends Http2EventAdapter {
     private boolean reused;
 
     private static final class Exchange {
-        final Supplier<Request> requestFactory;
+        final Supplier<@Nullable Request> requestFactory;
         final Promise<Response> response;
         final long startNanos = System.nanoTime();
         final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
@@ -82,7 +83,7 @@ final class Http2Session extends Http2EventAdapter {
         boolean leader;
         boolean busy;
 
-        Exchange(Supplier<Request> requestFactory, Promise<Response> response) {
+        Exchange(Supplier<@Nullable Request> requestFactory, Promise<Response> response) {
             this.requestFactory = requestFactory;
             this.response = response;
         }
@@ -129,7 +130,7 @@ final class Http2Session extends Http2EventAdapter {
     }
 
     /** Creates the request once a stream is free. Cancelling {@code response} closes a connection that is silent. */
-    void sendRequest(Supplier<Request> requestFactory, Promise<Response> response) {
+    void sendRequest(Supplier<@Nullable Request> requestFactory, Promise<Response> response) {
         Exchange exchange = new Exchange(requestFactory, response);
         waitingExchanges.add(exchange);
         response.addListener(_ -> {
@@ -235,6 +236,10 @@ final class Http2Session extends Http2EventAdapter {
 
     private void writeRequest(Exchange exchange) {
         Request request = exchange.requestFactory.get();
+        if (request == null) {
+            exchange.response.tryFailure(new NodeConnections.UnsentRequestException());
+            return;
+        }
         Http2Headers headers = new DefaultHttp2Headers(/* validate= */ false)
                 .method(request.method().asciiName())
                 .scheme(scheme)

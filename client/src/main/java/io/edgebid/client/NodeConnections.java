@@ -49,6 +49,11 @@ final class NodeConnections {
         }
     }
 
+    /** The request's factory returned null, which says nothing about the node. */
+    static final class UnsentRequestException extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final URI url;
     private final HostAddresses addresses;
     private final EventLoop loop;
@@ -85,11 +90,12 @@ final class NodeConnections {
     }
 
     /**
-     * Creates the request once a connection is ready. Cancelling the result closes a connection that may be broken.
+     * Creates the request once a connection is ready, and sends nothing if that gives null. Cancelling the result closes a connection that may be broken.
      *
      * @param newConnectionRequired applies only to HTTP/1.1
      */
-    Future<Response> sendRequest(Supplier<Request> requestFactory, RetryPolicy policy, boolean newConnectionRequired) {
+    Future<Response> sendRequest(
+            Supplier<@Nullable Request> requestFactory, RetryPolicy policy, boolean newConnectionRequired) {
         Promise<Response> response = loop.newPromise();
         Runnable sender = () -> sendOnAnyConnection(requestFactory, newConnectionRequired, response);
         if (addresses.isKnown()) {
@@ -113,7 +119,7 @@ final class NodeConnections {
 
     /** Negotiates again whenever no connection is left, since the node may have been upgraded. */
     private void sendOnAnyConnection(
-            Supplier<Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
+            Supplier<@Nullable Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
         if (session != null && !session.isAcceptingRequests()) {
             session.closeIfDrained();
             session = null;
@@ -196,15 +202,17 @@ final class NodeConnections {
     }
 
     private void sendOnPooledChannel(
-            Supplier<Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
+            Supplier<@Nullable Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
         Future<Channel> acquisition = pool.acquireChannel(newConnectionRequired);
         response.addListener(_ -> acquisition.cancel(false));
         onSuccess(acquisition, response, channel -> {
-            if (response.isCancelled()) {
+            Request request = response.isCancelled() ? null : requestFactory.get();
+            if (request == null) {
+                response.tryFailure(new UnsentRequestException());
                 pool.releaseChannel(channel);
             } else {
                 channel.pipeline().get(ResponseHandler.class).expectResponse(channel, response);
-                channel.writeAndFlush(toHttp1Request(requestFactory.get()))
+                channel.writeAndFlush(toHttp1Request(request))
                         .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
             }
         });

@@ -44,6 +44,8 @@ final class NodeDialer {
                 .group(loop)
                 .channelFactory(NioSocketChannel::new)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                // After an orderly close, the kernel would still deliver a failed call's request once a cut has healed.
+                .option(ChannelOption.SO_LINGER, 0)
                 .disableResolver()
                 .handler(new FailureHandler());
     }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
@@ -68,8 +69,13 @@ final class SiteAuthority {
     }
 
     private synchronized void readFile() {
+        Path file = requireNonNull(access.authorityFile());
+        if (!Files.isRegularFile(file)) {
+            // A named pipe has no later version, and would block until another writer opens it.
+            return;
+        }
         try {
-            String pem = Files.readString(requireNonNull(access.authorityFile()));
+            String pem = Files.readString(file);
             if (!pem.equals(version.pem())) {
                 // A file that is being copied may lack its last lines.
                 SiteTrustManager manager = SiteTrustManager.parse(

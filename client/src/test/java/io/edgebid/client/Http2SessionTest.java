@@ -7,6 +7,10 @@ import io.edgebid.api.NodeHealth;
 import io.edgebid.api.Outcome;
 import io.edgebid.client.Http2StubNode.Exchange;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.SocketException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -85,6 +89,41 @@ class Http2SessionTest {
                 .map(request -> request.headers().path().toString())
                 .containsExactlyInAnyOrder("/v1/site", "/v1/tasks/b/offload");
         assertThat(answer.join()).isEqualTo(PLACED);
+    }
+
+    @Test
+    void sendsNoAttemptThatGetsItsConnectionAfterItsCallHasFailed() throws InterruptedException {
+        SiteClient client = createClient(first);
+        CompletableFuture<Boolean> resumed = first.pauseNode();
+        Throwable failure = client.cancelTask("a").handle((_, cause) -> cause).join();
+
+        resumed.complete(true);
+        var _ = client.getHealth();
+
+        assertThat(failure).isNotNull();
+        assertThat(first.takeRequest().headers().method()).hasToString("GET");
+    }
+
+    /** Only a reset discards the bytes that the kernel has not yet delivered. */
+    @Test
+    void resetsASilentConnectionAsSoonAsItsCancelFails() throws InterruptedException {
+        SiteClient client = createClient(first);
+        Channel connection = openConnection(client);
+        CompletableFuture<Throwable> readFailure = new CompletableFuture<>();
+        connection.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                readFailure.complete(cause);
+            }
+        });
+        Http2StubNode.silenceConnection(connection);
+
+        assertThat(client.cancelTask("a").handle((_, cause) -> cause).join()).isNotNull();
+
+        assertThat(readFailure)
+                .as("before the 1 s for which other attempts stay open")
+                .succeedsWithin(Duration.ofMillis(900))
+                .isInstanceOf(SocketException.class);
     }
 
     private Channel openConnection(SiteClient client) throws InterruptedException {

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -63,6 +64,13 @@ final class Http2StubNode implements AutoCloseable {
 
     URI getUrl() {
         return URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+    }
+
+    /** Stops the node, as a pause does, until the returned future is completed. */
+    CompletableFuture<Boolean> pauseNode() {
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        loop.execute(resumed::join);
+        return resumed;
     }
 
     /** The calling test needs a timeout. */
