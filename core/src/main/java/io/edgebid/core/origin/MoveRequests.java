@@ -76,10 +76,11 @@ public final class MoveRequests {
                 : endUnrequestedMove(stored, stored.getOwedMove().getCause() != cause);
         Move move = coordinator.createMove(task, cause, request, firstSentNanos);
         move.cutoverNanos = cutoverNanos;
-        RefusalReason reason = findRefusalReason(move, task);
+        boolean inPlace = task.getPlacement().getSite().equals(move.demand.targetSite());
+        RefusalReason reason = findRefusalReason(move, task, inPlace);
         if (reason != null || updating || (cause == MoveCause.MOVE_CAUSE_OFFLOAD && isAwaitingOwedStart(task))) {
             moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
-        } else if (!task.getPlacement().getSite().equals(move.demand.targetSite())) {
+        } else if (!inPlace) {
             startMove(move, stored, task);
         } else if (isRunning(task)) {
             origin.answerInPlace(task, request);
@@ -99,11 +100,19 @@ public final class MoveRequests {
             return;
         }
         OwedMove owed = stored.getOwedMove();
-        boolean atTarget = target == null || Placements.isAtTarget(stored.getPlacement(), target);
+        OwedMove location = describeLocation(owed, target);
+        boolean atTarget = location.hasTarget()
+                ? Placements.isAtTarget(stored.getPlacement(), location.getTarget())
+                : !stored.getPlacement().getSite().equals(location.getSourceSite());
         boolean repeated = spec.equals(Placements.getDeclaredSpec(stored))
                 && (target == null
                         ? !Placements.isPinnedUpdateDelayed(stored)
-                        : (owed.hasSpec() ? owed.getTarget().equals(target) : atTarget));
+                        : (owed.hasSpec()
+                                ? owed.getTarget().toBuilder()
+                                        .clearRecall()
+                                        .build()
+                                        .equals(target)
+                                : atTarget));
         // An update takes over an owed offload or recall only after a failure, which the update may repair.
         boolean blocked =
                 (owed.getCause() == MoveCause.MOVE_CAUSE_OFFLOAD || owed.getCause() == MoveCause.MOVE_CAUSE_RECALL)
@@ -111,7 +120,6 @@ public final class MoveRequests {
         boolean inPlace = spec.equals(stored.getSpec()) && atTarget && isRunning(stored);
         // An acknowledged update keeps its winner until this one has another, since this one may be refused.
         TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, inPlace || !owed.hasSpec());
-        OwedMove location = describeLocation(owed, target);
         Move move = coordinator.createMove(
                 task.toBuilder()
                         .setSpec(spec)
@@ -124,7 +132,8 @@ public final class MoveRequests {
                         : request,
                 firstSentNanos);
         move.cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_UPDATE);
-        RefusalReason reason = blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task);
+        RefusalReason reason =
+                blocked ? RefusalReason.REFUSAL_REASON_TASK_BUSY : findRefusalReason(move, task, inPlace);
         if (repeated) {
             answerUnchanged(task, target, request);
         } else if (reason != null) {
@@ -153,8 +162,9 @@ public final class MoveRequests {
         OwedMove.Builder location = OwedMove.newBuilder();
         if (target != null) {
             location.setTarget(target);
-        } else if (owed.getCause() == MoveCause.MOVE_CAUSE_RECALL) {
-            location.getTargetBuilder().setSite(context.getSiteId());
+        } else if (owed.getCause() == MoveCause.MOVE_CAUSE_RECALL
+                || owed.getTarget().getRecall()) {
+            location.getTargetBuilder().setSite(context.getSiteId()).setRecall(true);
         } else {
             location.setSourceSite(owed.getSourceSite());
         }
@@ -195,7 +205,7 @@ public final class MoveRequests {
                     Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));
             return;
         }
-        if (target == null && task.getOwedMove().hasTarget() && Placements.isOwedNewSpec(task)) {
+        if (target == null && Placements.isOwedPinnedUpdate(task) && Placements.isOwedNewSpec(task)) {
             origin.unpinUpdate(task);
         }
         Placement placement = task.getPreparation().getWinner().hasSpec()
@@ -235,16 +245,14 @@ public final class MoveRequests {
         return task;
     }
 
-    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task) {
+    private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task, boolean inPlace) {
         if (TaskTable.hasEnded(task)) {
             return RefusalReason.REFUSAL_REASON_TASK_ENDED;
         }
         if (MoveCoordinator.isHostUnreachable(task)) {
             return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
         }
-        if (Checkpoints.isTooLarge(task.getCheckpointError())
-                && task.hasPlacement()
-                && !task.getPlacement().getSite().equals(move.demand.targetSite())) {
+        if (Checkpoints.isTooLarge(task.getCheckpointError()) && task.hasPlacement() && !inPlace) {
             return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
         }
         // An update may be what lets a pending task fit.

@@ -47,9 +47,14 @@ public final class Placements {
         return task.getOwedMove().hasSpec() && !task.getOwedMove().getSpec().equals(task.getSpec());
     }
 
+    /** Returns whether the task is owed an update whose request named a site or machine, which a later one lifts. */
+    static boolean isOwedPinnedUpdate(TaskRecord task) {
+        return task.getOwedMove().hasTarget() && !task.getOwedMove().getTarget().getRecall();
+    }
+
     /** Returns whether a fault delays an update that only one site or machine may take. */
     public static boolean isPinnedUpdateDelayed(TaskRecord task) {
-        return task.getOwedMove().hasTarget() && !TaskCounts.isPreparing(task);
+        return isOwedPinnedUpdate(task) && !TaskCounts.isPreparing(task);
     }
 
     /** Returns the spec under which the task runs at {@code winner}. */

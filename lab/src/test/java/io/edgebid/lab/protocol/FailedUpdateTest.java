@@ -85,6 +85,41 @@ class FailedUpdateTest extends AbstractUpdateTest {
         assertThat(getTask().hasDelayedMove()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {NEW_MODEL, "later", "detector"})
+    void recallThatAnUpdateTookOverOutlastsALaterPut(String laterModel) {
+        failMoveAndUpdate(() -> city.recallTask(ORIGIN, TASK));
+
+        assertThat(putTask(createTask(TASK).setModel(laterModel)).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        failPreparations(ORIGIN, Double.POSITIVE_INFINITY);
+        city.advanceMillis(70_000);
+
+        assertReadyWithModel(laterModel);
+        assertRunningAt(TASK, ORIGIN);
+    }
+
+    @Test
+    void offloadThatAnUpdateTookOverOutlastsAPutOfTheRunningVersion() {
+        failMoveAndUpdate(() -> city.offloadTask(ORIGIN, TASK));
+
+        assertThat(putTask(createTask(TASK)).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        failPreparations(SPARE, Double.POSITIVE_INFINITY);
+        city.advanceMillis(70_000);
+
+        assertRunningAt(TASK, SPARE);
+    }
+
+    /** Leaves the task at its host, with an owed update that has taken {@code move} over. Only that host can prepare. */
+    private void failMoveAndUpdate(Runnable move) {
+        failPreparations(ORIGIN, 100);
+        failPreparations(SPARE, 100);
+        move.run();
+        city.advanceMillis(15_000);
+        assertThat(putTask(createTask(TASK).setModel(NEW_MODEL)).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        city.advanceMillis(1000);
+        assertRunningAt(TASK, HOST);
+    }
+
     @Test
     void updateThatTakesOverAnOffloadMustLeaveItsSource() {
         city.submitTask(ORIGIN, createTask("filler").setAcceleratorSlots(2));
