@@ -45,6 +45,7 @@ public record TaskEvent(
      * @param decisionMs from the request to the decision
      * @param rttMs to the chosen site; null when refused
      * @param candidates why the nearest sites could not take the task; empty when placed
+     * @param automatic true if no request waited for the decision, as for the retry of an owed move; otherwise null
      */
     public record Move(
             String cause,
@@ -55,7 +56,8 @@ public record TaskEvent(
             double decisionMs,
             int roundCount,
             List<Offer> offers,
-            List<PlacementAnswer.Candidate> candidates) {}
+            List<PlacementAnswer.Candidate> candidates,
+            @Nullable Boolean automatic) {}
 
     /**
      * One announcement to one site, and its reply. Times count from the request.

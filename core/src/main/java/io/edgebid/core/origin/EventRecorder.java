@@ -231,6 +231,7 @@ public final class EventRecorder {
                 .setPriority(move.task().getSpec().getPriority())
                 .setLatencyLimitMs(move.task().getSpec().getLatencyLimitMs())
                 .setDecisionMicros(Timing.toMicros(context.getAge(move.startNanos())));
+        trace.setAutomatic(!move.requested() && context.getLedger().hasFormat(Formats.RELEASE_0_5));
         NegotiationResult result = move.result();
         return result == null
                 ? trace

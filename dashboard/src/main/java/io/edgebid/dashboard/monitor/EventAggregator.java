@@ -47,12 +47,6 @@ final class EventAggregator {
 
         boolean preparing;
 
-        /** Of the latest placement. */
-        @Nullable
-        String cause;
-        /** That placement was aborted, so the origin tries again with no new request. */
-        boolean owed;
-
         /** When a move stopped the task, if it was ready. */
         @Nullable
         Long stopMs;
@@ -103,8 +97,7 @@ final class EventAggregator {
     private void recordDecision(
             TaskKey task, TaskProgress progress, TaskEvent event, TaskEvent.Move move, long timeMs) {
         boolean refused = event.type() == EventType.REFUSED;
-        boolean retry = progress.owed && move.cause().equals(progress.cause) && !"task_busy".equals(event.reason());
-        if (REQUEST_CAUSES.contains(move.cause()) && !retry) {
+        if (REQUEST_CAUSES.contains(move.cause()) && !Boolean.TRUE.equals(move.automatic())) {
             if (refused || event.delay() != null) {
                 statistics.recordAnswer(timeMs, requireNonNullElse(event.waitMs(), move.decisionMs()), event.reason());
             } else {
@@ -117,8 +110,6 @@ final class EventAggregator {
         if (!refused) {
             endPreparation(progress, ABORTED_PHASE);
             progress.lastMove = position;
-            progress.cause = move.cause();
-            progress.owed = false;
             progress.preparing = event.delay() != null;
         }
         if (!submission || !task.origin().equals(to)) {
@@ -138,10 +129,7 @@ final class EventAggregator {
                 }
             }
             case HANDED_OVER -> endPreparation(progress, null);
-            case PREPARATION_ABORTED, COMPLETED, CANCELLING, CANCELLED -> {
-                endPreparation(progress, ABORTED_PHASE);
-                progress.owed = event.type() == EventType.PREPARATION_ABORTED;
-            }
+            case PREPARATION_ABORTED, COMPLETED, CANCELLING, CANCELLED -> endPreparation(progress, ABORTED_PHASE);
             default -> {}
         }
     }

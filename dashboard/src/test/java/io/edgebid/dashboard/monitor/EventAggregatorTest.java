@@ -24,6 +24,7 @@ class EventAggregatorTest {
     private long eventTimeMs = NOW_MS;
     private String fromSite;
     private String delay;
+    private Boolean automatic;
 
     @Test
     void countsARequestOnceWhenItsTaskStarts() {
@@ -146,12 +147,36 @@ class EventAggregatorTest {
         delay = "preparing";
         recordPlacement("a", "task", "offload", "b");
         recordEvent("a", EventType.PREPARATION_ABORTED, "task", "b", null, null, null);
+        automatic = true;
         recordRefusal("a", "task", "offload");
         recordPlacement("a", "task", "offload", "c");
         assertThat(createFeed(ALL).activity().total()).isEqualTo(new Statistics(1, 0, 8, 8, 8));
 
         recordEvent("a", EventType.HANDED_OVER, "task", "c", null, null, null);
+        automatic = null;
         recordPlacement("a", "task", "offload", "b");
+        assertThat(createFeed(ALL).activity().total().placedCount()).isEqualTo(2);
+    }
+
+    @Test
+    void countsNoRetryAfterItsSourceHasResumed() {
+        delay = "preparing";
+        recordPlacement("a", "task", "offload", "b");
+        recordEvent("a", EventType.HANDED_OVER, "task", "b", null, null, null);
+        recordEvent("a", EventType.RESUMED, "task", "a", null, null, null);
+        automatic = true;
+        recordPlacement("a", "task", "offload", "c");
+
+        assertThat(createFeed(ALL).activity().total().placedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void countsAnUpdateThatReplacesAPreparingOne() {
+        delay = "preparing";
+        recordPlacement("a", "task", "update", "b");
+        recordEvent("a", EventType.PREPARATION_ABORTED, "task", "b", null, null, null);
+        recordPlacement("a", "task", "update", "c");
+
         assertThat(createFeed(ALL).activity().total().placedCount()).isEqualTo(2);
     }
 
@@ -197,8 +222,9 @@ class EventAggregatorTest {
 
     private void recordEvent(
             String origin, EventType type, String task, String host, Double waitMs, String reason, String cause) {
-        TaskEvent.Move move =
-                cause == null ? null : new TaskEvent.Move(cause, fromSite, 5, 20, null, 8, 1, List.of(), List.of());
+        TaskEvent.Move move = cause == null
+                ? null
+                : new TaskEvent.Move(cause, fromSite, 5, 20, null, 8, 1, List.of(), List.of(), automatic);
         String time = Instant.ofEpochMilli(eventTimeMs).toString();
         aggregator.recordEvent(
                 origin,

@@ -128,7 +128,8 @@ final class EventConversions {
                 toMillis(move.getDecisionMicros()),
                 move.getRoundCount(),
                 move.getOffersList().stream().map(EventConversions::toOffer).toList(),
-                ApiConversions.toCandidates(move.getCandidatesList()));
+                ApiConversions.toCandidates(move.getCandidatesList()),
+                move.getAutomatic() ? Boolean.TRUE : null);
     }
 
     private static TaskEvent.Offer toOffer(OfferTrace offer) {
