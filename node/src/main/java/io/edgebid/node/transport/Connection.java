@@ -112,7 +112,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
-        stream.readRecords(((ByteBuf) message).nioBuffer());
+        ByteBuf input = (ByteBuf) message;
+        try {
+            stream.readRecords(input.nioBuffer());
+        } finally {
+            // During a handshake it is the pacer's copy, and not the transport's unreleasable buffer.
+            input.release();
+        }
     }
 
     /** Ends the event here, since the pipeline's tail ignores it. */

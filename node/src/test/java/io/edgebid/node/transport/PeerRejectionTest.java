@@ -16,6 +16,9 @@ import io.edgebid.node.tls.CertificateAuthority;
 import io.edgebid.node.tls.Credential;
 import io.edgebid.node.tls.PeerTls;
 import io.edgebid.node.transport.TestNetwork.TestNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AutoClose;
@@ -52,6 +56,24 @@ class PeerRejectionTest {
         network = new TestNetwork(directory);
         a0 = network.startNode(A0);
         b0 = network.startNode(B0);
+    }
+
+    @Test
+    void connectionReleasesTheInputOfAHandshake() {
+        ByteBuf partialRecord = Unpooled.directBuffer().writeMedium(0x160303);
+
+        CompletableFuture.runAsync(
+                        () -> {
+                            EmbeddedChannel channel = new EmbeddedChannel();
+                            Connection connection = new Connection(a0.transport, channel, a0.tls, null);
+                            connection.startHandshake();
+                            channel.writeInbound(partialRecord);
+                            connection.close();
+                        },
+                        a0.loop::execute)
+                .join();
+
+        assertThat(partialRecord.refCnt()).isZero();
     }
 
     static Stream<Arguments> listInvalidMessages() {
