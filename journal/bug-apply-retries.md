@@ -23,3 +23,9 @@ A step waits only for the sites that have answered everything. Fully separate si
 ## Cost
 
 A site that returns after 30 s gets its remaining changes only from the next `apply`.
+
+## A regression
+
+A model found it by reading. After one unanswered request, as in a failover, the other sites no longer waited for that site's cancels. Their new tasks could be refused for
+room that was about to be free, and `apply` failed. It now repeats the changes that were refused meanwhile, once all cancels have ended. Waiting longer instead would only move the limit.
+`SilentSiteTest` fails without that.

@@ -12,3 +12,6 @@
 checks that the session is free again.
 
 **Cost.** A client that goes away in the middle of a reply, while its session moves, is noticed at the next token.
+
+**A regression, found by reading.** An HTTP/1.0 client took that `100 Continue` for its answer. It no longer gets one, so its departure is noticed only at the reply or the turn's timeout.
+`test_gateway_sends_no_interim_response_to_http_1_0` fails without that.

@@ -126,7 +126,8 @@ class TurnHandler(BaseHTTPRequestHandler):
             if self.connection.recv(1, socket.MSG_PEEK):
                 return  # The client's next request.
             # The client may have closed only its sending direction. If it has gone, a write resets the connection.
-            if not self.headers_sent:
+            # An HTTP/1.0 client would take the interim response for the final one.
+            if not self.headers_sent and self.request_version != "HTTP/1.0":
                 self.handle_expect_100()
             self.cancel_after_reset(turn_task)
         except OSError:

@@ -119,9 +119,9 @@ class ExampleTest(unittest.TestCase):
         while self.read_status_line(port).split()[1] == b"409":
             self.assertLess(time.monotonic(), deadline)
 
-    def read_status_line(self, port):
+    def read_status_line(self, port, version=b"HTTP/1.1"):
         with socket.create_connection(("127.0.0.1", port), TIMEOUT_S) as connection:
-            connection.sendall(b"POST /t HTTP/1.1\r\nContent-Length: 1\r\n\r\nx")
+            connection.sendall(b"POST /t %b\r\nContent-Length: 1\r\n\r\nx" % version)
             connection.shutdown(socket.SHUT_WR)
             return connection.makefile("rb").readline()
 
@@ -138,6 +138,21 @@ class ExampleTest(unittest.TestCase):
         client.sock.shutdown(socket.SHUT_WR)
 
         self.assertEqual(client.getresponse().read(), b"hi\n")
+
+    def test_gateway_sends_no_interim_response_to_http_1_0(self):
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                self.rfile.readline()
+                self.rfile.readline()
+                self.wfile.write(b'{"prompt_token_count": 1}\n{}\n')
+
+        task_port = self.start_server(socketserver.TCPServer(("127.0.0.1", 0), Handler))
+        self.start_node([{"fencing_token": 1, "site": "a", "endpoint": f"127.0.0.1:{task_port}"}])
+        gateway = self.start_script("chat/gateway.py", "--dir", ".", "--site", "a", "--port", 0)
+
+        status_line = self.read_status_line(int(gateway.stdout.readline().split()[-1]), b"HTTP/1.0")
+
+        self.assertEqual(status_line.split()[1], b"200")
 
     def test_history_has_each_token_and_a_move_keeps_the_reply(self):
         chunks = self.send_turn("hello")[:-1]

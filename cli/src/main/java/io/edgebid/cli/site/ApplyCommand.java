@@ -101,16 +101,13 @@ public final class ApplyCommand extends ClientCommand {
         if (!unavailable.isEmpty()) {
             return ExitCodes.FAILURE;
         }
-        List<String> failures = result.changes().stream()
-                .map(FleetChange::failure)
-                .filter(Objects::nonNull)
+        List<FleetChange> failures = result.changes().stream()
+                .filter(change -> change.failure() != null)
                 .toList();
         if (failures.isEmpty()) {
             return ExitCodes.SUCCESS;
         }
-        return failures.stream().allMatch(failure -> failure.startsWith("refused"))
-                ? ExitCodes.REFUSED
-                : ExitCodes.FAILURE;
+        return failures.stream().allMatch(FleetChange::isRefused) ? ExitCodes.REFUSED : ExitCodes.FAILURE;
     }
 
     private Map<String, SiteReconciler> createReconcilers(ClientTransport transport) throws IOException {
@@ -199,13 +196,15 @@ public final class ApplyCommand extends ClientCommand {
 
     /**
      * Cancels first, which frees capacity, and creates before it updates, since an update needs room only briefly. Sites
-     * host each other's tasks, so each step waits for all of them, except those that have fallen silent.
+     * host each other's tasks, so each step waits for all of them, except those that have fallen silent. A change
+     * that is refused while such a site still cancels is repeated at the end.
      */
     static List<FleetChange> makeChanges(List<FleetChange> changes, Map<String, SiteReconciler> sites) {
         Map<String, List<FleetChange>> changesBySite =
                 changes.stream().collect(Collectors.groupingBy(FleetChange::site));
         Map<String, CompletableFuture<List<FleetChange>>> latestSteps = new HashMap<>();
         List<CompletableFuture<List<FleetChange>>> steps = new ArrayList<>();
+        boolean cancelsOvertaken = false;
         for (Action action : List.of(Action.CANCEL, Action.CREATE, Action.UPDATE)) {
             List<CompletableFuture<?>> barriers = new ArrayList<>();
             sites.forEach((id, site) -> {
@@ -220,8 +219,22 @@ public final class ApplyCommand extends ClientCommand {
                 barriers.add(CompletableFuture.anyOf(step, site.caller().getFirstSilence()));
             });
             barriers.forEach(CompletableFuture::join);
+            cancelsOvertaken |= action == Action.CANCEL && !steps.stream().allMatch(CompletableFuture::isDone);
         }
-        return steps.stream().flatMap(step -> step.join().stream()).toList();
+        List<FleetChange> results =
+                steps.stream().flatMap(step -> step.join().stream()).toList();
+        return cancelsOvertaken
+                ? repeatRefused(repeatRefused(results, Action.CREATE, sites), Action.UPDATE, sites)
+                : results;
+    }
+
+    private static List<FleetChange> repeatRefused(
+            List<FleetChange> results, Action action, Map<String, SiteReconciler> sites) {
+        return mapConcurrently(
+                results,
+                result -> result.action() == action && result.isRefused()
+                        ? Objects.requireNonNull(sites.get(result.site())).makeChange(result.withFailure(null))
+                        : result);
     }
 
     private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {

@@ -26,6 +26,10 @@ record FleetChange(
         return new FleetChange(site, task, action, fields, newFailure);
     }
 
+    boolean isRefused() {
+        return failure != null && failure.startsWith("refused");
+    }
+
     String formatLine() {
         String sign = switch (action) {
             case CREATE -> "+ ";

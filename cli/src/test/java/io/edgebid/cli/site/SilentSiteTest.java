@@ -21,18 +21,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SilentSiteTest {
     private static final TaskSubmission TASK = Json.parse("""
             {"id": "new", "kind": "camera", "model": "m", "accelerator_slots": 1, "memory_mib": 1, "uplink_mbps": 1,
              "latency_limit_ms": 10}""".getBytes(UTF_8), TaskSubmission.class, "task");
 
-    private volatile boolean created;
+    private static final PlacementAnswer REFUSAL = Json.parse("""
+            {"id": "new", "outcome": "refused", "round_count": 1, "reason": "no_capacity"}""".getBytes(UTF_8), PlacementAnswer.class, "answer");
 
-    /** Site a answers its cancel only after site b has got its new task. */
-    @Test
-    void siteCreatesItsTasksWhileAnotherStillRetriesItsCancels() throws IOException {
+    private volatile boolean created;
+    private volatile boolean full;
+
+    /** Site a answers its cancel only after site b has got the PUT of its new task. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void siteCreatesItsTasksWhileAnotherStillRetriesItsCancels(boolean needsCancelledRoom) throws IOException {
+        full = needsCancelledRoom;
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::handleExchange);
         server.start();
@@ -65,8 +72,10 @@ class SilentSiteTest {
             var problem = created
                     ? ProblemType.TASK_NOT_FOUND.createProblem("answered")
                     : ProblemType.UNAVAILABLE.createProblem("silent");
-            byte[] body =
-                    Json.toBytes(put ? PlacementAnswer.createStarted("new", "b", 1, 2, "host:7500", 3, 1) : problem);
+            full = full && (put || !created);
+            PlacementAnswer answer =
+                    full ? REFUSAL : PlacementAnswer.createStarted("new", "b", 1, 2, "host:7500", 3, 1);
+            byte[] body = Json.toBytes(put ? answer : problem);
             exchange.sendResponseHeaders(put ? 200 : problem.status(), body.length);
             exchange.getResponseBody().write(body);
         }
