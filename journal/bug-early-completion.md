@@ -20,4 +20,8 @@ A task of 2 s worked for 2.209 s on a busy machine. The count is right: the work
 | SIGTERM earlier | The delay is unknown in advance, so some tasks would complete early |
 | A timer instead of the next step | Not built. It would save up to 0.1 s, and bound nothing |
 
-So no order of signals keeps both the final state and the duration. `ProcessCompletionTest.processWorksNoLongerThanItsDuration` is expected to fail.
+One case could be fixed. A parent that ignores SIGTERM, which `/proc` shows, neither forwards it nor writes a checkpoint for it. Its children now get the signal at once, not after half of `stop_timeout_ms`.
+`ProcessCompletionTest.childOfAParentThatIgnoresSigtermStopsAtItsDuration` fails without that. The cost: a helper of such a parent ends that much sooner, if it handles the signal.
+
+A parent that handles the signal and waits looks the same whether it has forwarded it, waits for a helper's part of its checkpoint, or does nothing.
+So for that parent no order of signals keeps both the final state and the duration. `ProcessCompletionTest.processWorksNoLongerThanItsDuration` is expected to fail.

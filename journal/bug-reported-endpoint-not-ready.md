@@ -14,5 +14,5 @@
 **Cost.** None.
 
 **A regression, found by a model that tested the fix from outside.** Each check read the descriptors of every task whose endpoint was at a proxy. With 500 such tasks,
-a closed port cleared `ready` after 16 s or more. They are now read once, and only after the watched port has closed. No test shows it, since it is a matter of speed.
+a closed port cleared `ready` after 16 s or more. They are now read once, and only after the watched port has closed. `PortHealthTest.descriptorsAreReadAtMostOnceForAnEndpointAtAProxy` counts the reads.
 The next such model found that this missed a task which never listens at its assigned port. The descriptors are now read once nothing listens there, and the test has that case.

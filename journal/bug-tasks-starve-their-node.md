@@ -38,4 +38,5 @@ Beside 100 of them, a final state of 1 MB took over 10 s, and its task was kille
 `ProcessOutputTest.restOfALargeCheckpointDoesNotWaitForAnotherTasksLog` fails without that.
 
 The same model found that under a user other than root no command's session was lowered: the write for its wrappers had used up the kernel's one write in 100 ms. That write
-is now left out there. No test shows it, since every process of the host shares that limit.
+is now left out there. Every process of the host shares that limit, so `ProcessIsolationTest.unprivilegedNodeLowersOnlyTheSessionOfTheCommand` counts the writes in the command.
+It fails without the fix when `theSameHoldsForAnUnprivilegedNode` runs it as another user.

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * Sends each process of a task one SIGTERM, and waits for them all. The command gets it first, and a descendant once its
- * parent has exited, because a parent may forward the signal or need a helper for its checkpoint. After half of the
+ * parent has exited, because a parent may forward the signal or need a helper for its checkpoint. A parent that ignores
+ * the signal does neither, so its children get it at once. After half of the
  * timeout, all remaining processes get it, except a pipeline's filters while they have input (journal/process-stop.md).
  */
 final class GracefulStop {
@@ -31,7 +32,9 @@ final class GracefulStop {
     private static final int SIGSTOP = 19;
     /** A filter has this fraction of the timeout to finish its input. */
     private static final int FILTER_TIMEOUT_DIVISOR = 20;
-    /** The last 16 bits of the mask of signals that have a handler. */
+    /** The last 16 bits of the mask of ignored signals. */
+    private static final Pattern IGNORED_SIGNALS = Pattern.compile("\nSigIgn:\\s*\\w*(\\w{4})\n");
+    /** The same for the signals that have a handler. */
     private static final Pattern HANDLED_SIGNALS = Pattern.compile("\nSigCgt:\\s*\\w*(\\w{4})\n");
 
     private final ProcessHandle init;
@@ -75,9 +78,7 @@ final class GracefulStop {
             if (elapsedNanos >= timeoutNanos) {
                 return false;
             }
-            running.stream()
-                    .filter(child -> !signaled.contains(child) && !isFilter(child))
-                    .forEach(this::terminate);
+            terminateOutermost(running);
             if (!signaledAll && elapsedNanos >= timeoutNanos / 2) {
                 signaledAll = true;
                 ChildProcesses.streamDescendants(init).forEach(process -> {
@@ -92,6 +93,19 @@ final class GracefulStop {
             waitForEnd(backoff.computeIntervalNanos());
         }
         return true;
+    }
+
+    private void terminateOutermost(List<ProcessHandle> processes) {
+        for (ProcessHandle process : processes) {
+            if (!signaled.contains(process) && !isFilter(process)) {
+                // Before the signal, since a handler may ignore further ones while it forwards the first.
+                boolean ignored = containsSigterm(process, IGNORED_SIGNALS);
+                terminate(process);
+                if (ignored) {
+                    terminateOutermost(ChildProcesses.listChildren(process));
+                }
+            }
+        }
     }
 
     /** One that outlives its input is no filter, but a task that has read its assignment from a pipe. */
@@ -123,11 +137,14 @@ final class GracefulStop {
     /** A later stage of a pipeline, such as tee, must still pass on the checkpoint. It ends with its input. */
     private boolean isFilter(ProcessHandle process) {
         String input = readDescriptor(process, 0);
-        Matcher handled = HANDLED_SIGNALS.matcher(ChildProcesses.readFile(getPath(process, "status")));
         return input.startsWith("pipe:")
                 && !input.equals(readDescriptor(init, 0))
-                && handled.find()
-                && (Integer.parseInt(handled.group(1), 16) & (1 << (SIGTERM - 1))) == 0;
+                && !containsSigterm(process, HANDLED_SIGNALS);
+    }
+
+    private static boolean containsSigterm(ProcessHandle process, Pattern maskPattern) {
+        Matcher mask = maskPattern.matcher(ChildProcesses.readFile(getPath(process, "status")));
+        return mask.find() && (Integer.parseInt(mask.group(1), 16) & (1 << (SIGTERM - 1))) != 0;
     }
 
     /** Returns what the file descriptor refers to, or an empty text if it is closed. */

@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -50,8 +51,12 @@ final class TcpPorts {
     private static boolean hasSocket(Path process, Set<Path> sockets) {
         try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(process.resolve("fd"))) {
             for (Path descriptor : descriptors) {
-                if (sockets.contains(Files.readSymbolicLink(descriptor))) {
-                    return true;
+                try {
+                    if (sockets.contains(Files.readSymbolicLink(descriptor))) {
+                        return true;
+                    }
+                } catch (NoSuchFileException _) {
+                    // It has just closed that one, and a later one may be the socket.
                 }
             }
             return false;
@@ -59,7 +64,7 @@ final class TcpPorts {
             // A container's root may lack CAP_SYS_PTRACE, and the socket is most likely the task's.
             return true;
         } catch (IOException | DirectoryIteratorException _) {
-            // It has just closed a file. The next check tries again.
+            // It has just exited.
             return false;
         }
     }

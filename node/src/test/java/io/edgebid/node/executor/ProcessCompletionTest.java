@@ -30,9 +30,21 @@ class ProcessCompletionTest {
     }
 
     @Test
+    void childOfAParentThatIgnoresSigtermStopsAtItsDuration(@TempDir Path directory) throws Exception {
+        Prerequisites.requireUserNamespaces();
+        String script = "trap '' TERM; (trap 'echo edgebid:checkpoint in time; exit' TERM; echo edgebid:ready;"
+                + " for _ in $(seq 100); do sleep 0.1; done; echo edgebid:checkpoint overrun); exit";
+        Map<String, ?> model = Map.of("command", ProcessWorker.createShellCommand(script));
+
+        try (ProcessWorker worker =
+                new ProcessWorker(directory, Map.of("models", Map.of("forked", model), "stop_timeout_ms", 60_000))) {
+            assertThat(worker.startTask("forked", "", 300).waitForOutput()).isEqualTo("in time");
+        }
+    }
+
+    @Test
     @ExpectedToFail(
-            value =
-                    "Known issue: a descendant gets SIGTERM only once its parent has exited, or after half of stop_timeout_ms",
+            value = "Known issue: a parent that handles SIGTERM may need its child, for up to half of stop_timeout_ms",
             withExceptions = AssertionError.class)
     void processWorksNoLongerThanItsDuration(@TempDir Path directory) throws Exception {
         Prerequisites.requireUserNamespaces();

@@ -99,6 +99,23 @@ class ProcessIsolationTest {
         }
     }
 
+    /** The kernel allows all unprivileged users together one such write in 100 ms, so its effect cannot be asserted. */
+    @Test
+    void unprivilegedNodeLowersOnlyTheSessionOfTheCommand() throws Exception {
+        List<String> words = Namespaces.createTaskBuilder(
+                        1, new PrivateStorage(directory, 0), List.of(), List.of("true"), Map.of())
+                .command();
+        int sessionIndex = words.lastIndexOf(words.getFirst());
+
+        assertThat(words.getFirst()).endsWith("/setsid");
+        assertThat(words.subList(0, sessionIndex))
+                .filteredOn(word -> word.contains("/autogroup"))
+                .hasSize(TaskUser.isSeparate() ? 1 : 0);
+        assertThat(words.subList(sessionIndex, words.size()))
+                .filteredOn(word -> word.contains("/autogroup"))
+                .hasSize(1);
+    }
+
     @Test
     void privateDirectoriesEndWithTheirTask() throws Exception {
         List<Path> files = Stream.of("/tmp", "/var/tmp", "/dev/shm")
