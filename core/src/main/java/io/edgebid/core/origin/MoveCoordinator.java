@@ -7,6 +7,7 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
@@ -18,6 +19,7 @@ import io.edgebid.core.origin.MoveState.Negotiating;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.FailedRoomPlan;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
@@ -242,6 +244,13 @@ public final class MoveCoordinator {
                     capacity.estimateReadiness(reservation));
         }
         return move.localDecline == null;
+    }
+
+    /** Stores the plan in the pending task's record, for later leaders. */
+    public void recordFailedRoomPlan(TaskRecord task, FailedRoomPlan plan) {
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            origin.saveFailedRoomPlan(task, plan);
+        }
     }
 
     public void refuseUnplaced(Move move) {

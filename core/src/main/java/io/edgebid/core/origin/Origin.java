@@ -9,6 +9,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.FailedRoomPlan;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
@@ -218,6 +219,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 .setCheckpointError(error));
     }
 
+    void saveFailedRoomPlan(TaskRecord task, FailedRoomPlan plan) {
+        writer.saveTask(task.toBuilder().setFailedRoomPlan(plan));
+    }
+
     public TaskView describe(TaskRecord task) {
         return TaskViews.describeTask(task);
     }
@@ -326,7 +331,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
 
     /** Commits the decision. The task runs nowhere: it is new, pending, or suspended at its placement. */
     void place(TaskRecord.Builder task, Placement winner) {
-        task.clearPreviousSpec();
+        task.clearPreviousSpec().clearFailedRoomPlan();
         if (winner.hasSpec()) {
             // The failures may have been those of the previous model or parameters.
             task.setPreviousSpec(task.getSpec()).setSpec(winner.getSpec()).clearFailures();

@@ -91,7 +91,7 @@ public final class CapacityReclaimer {
         this.claims = claims;
         this.moves = moves;
         this.evictions = evictions;
-        this.backoff = new PlanBackoff(context);
+        this.backoff = new PlanBackoff(context, moves);
     }
 
     /**

@@ -2,6 +2,8 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.proto.FailedRoomPlan;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
 import java.util.HashMap;
@@ -9,19 +11,35 @@ import java.util.Map;
 
 /**
  * Keeps a pending task from repeating evictions that moved tasks without freeing enough. Their new host may shed them
- * back, so each retry would move them again (journal/self-management.md).
+ * back, so each retry would move them again (journal/self-management.md). A new leader does not know a failure's
+ * age, and waits only {@link #INITIAL_DELAY}, or repeated failovers could postpone a plan for ever.
  */
 final class PlanBackoff {
     /** As long as the default cooldown, after which the moved tasks can be shed back. */
     private static final long INITIAL_DELAY = Timing.fromMillis(30_000);
 
-    private record Failure(long epoch, int evictionCount, long timeNanos, long delayNanos) {}
+    private record Failure(long epoch, int evictionCount, int failureCount, long timeNanos, long delayNanos) {}
 
     private final LeaderContext context;
+    private final MoveCoordinator moves;
     private final Map<String, Failure> failuresByTaskId = new HashMap<>();
 
-    PlanBackoff(LeaderContext context) {
+    PlanBackoff(LeaderContext context, MoveCoordinator moves) {
         this.context = context;
+        this.moves = moves;
+        for (TaskRecord task : context.getLedger().getTasks().listPending()) {
+            if (task.hasFailedRoomPlan()) {
+                FailedRoomPlan plan = task.getFailedRoomPlan();
+                failuresByTaskId.put(
+                        task.getSpec().getId(),
+                        new Failure(
+                                task.getEpoch(),
+                                plan.getEvictionCount(),
+                                plan.getFailureCount(),
+                                context.getStartNanos(),
+                                INITIAL_DELAY));
+            }
+        }
     }
 
     /** A plan with fewer evictions than every failed one shows progress, and need not wait. */
@@ -44,13 +62,20 @@ final class PlanBackoff {
         if (previous != null && attemptNanos <= previous.timeNanos()) {
             return;
         }
+        FailedRoomPlan plan = FailedRoomPlan.newBuilder()
+                .setEvictionCount(previous == null ? evictionCount : Math.min(evictionCount, previous.evictionCount()))
+                .setFailureCount(previous == null ? 1 : previous.failureCount() + 1)
+                .build();
+        long delayNanos = (long) Math.scalb((double) INITIAL_DELAY, plan.getFailureCount() - 1);
         failuresByTaskId.put(
                 taskId,
                 new Failure(
                         task.getEpoch(),
-                        previous == null ? evictionCount : Math.min(evictionCount, previous.evictionCount()),
+                        plan.getEvictionCount(),
+                        plan.getFailureCount(),
                         context.getNowNanos(),
-                        previous == null ? INITIAL_DELAY : 2 * previous.delayNanos()));
+                        delayNanos));
+        moves.recordFailedRoomPlan(task, plan);
     }
 
     private boolean isObsolete(String taskId, Failure failure) {

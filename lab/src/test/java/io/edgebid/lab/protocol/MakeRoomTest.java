@@ -150,10 +150,37 @@ class MakeRoomTest extends AbstractProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a new leader does not know which plans have failed",
-            withExceptions = AssertionError.class)
     void newLeaderDoesNotRepeatEvictionsThatAreShedBack() {
+        startPendingTaskBesideACappedSpare();
+
+        city.getLeader(ORIGIN).kill();
+        city.advanceMillis(15_000);
+
+        assertThat(listExecutionCounts()).containsExactlyInAnyOrder(1, 3);
+    }
+
+    @Test
+    void newLeaderRetriesAFailedPlanAfterTheInitialDelay() {
+        startPendingTaskBesideACappedSpare();
+
+        city.getLeader(ORIGIN).kill();
+        city.advanceMillis(45_000);
+
+        assertThat(listExecutionCounts().stream().mapToInt(count -> count).sum())
+                .isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a plan can fail in part after its other tasks have moved",
+            withExceptions = AssertionError.class)
+    void planThatCannotSucceedMovesNoTask() {
+        startPendingTaskBesideACappedSpare();
+
+        assertThat(listExecutionCounts()).containsExactly(1, 1);
+    }
+
+    private void startPendingTaskBesideACappedSpare() {
         city = CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 2, new SitePolicy(null, null, null, null, null, 1.0, null)))
                 .addSite(createCappedSpare())
@@ -163,13 +190,12 @@ class MakeRoomTest extends AbstractProtocolTest {
         city.submitTask(ORIGIN, createTask(TASK).setAcceleratorSlots(2).setLatencyLimitMs(50));
         city.partitionSites(HOST);
         city.advanceMillis(15_000);
+    }
 
-        city.getLeader(ORIGIN).kill();
-        city.advanceMillis(15_000);
-
-        assertThat(createIds("small", 2))
+    private List<Integer> listExecutionCounts() {
+        return createIds("small", 2).stream()
                 .map(id -> city.listExecutions(id).size())
-                .containsExactlyInAnyOrder(1, 3);
+                .toList();
     }
 
     /** It reports two free slots, but admits one guest, which takes it past its high watermark. */
