@@ -33,7 +33,7 @@ public final class Gateway {
         final long id;
         final ClientRequest request;
         final long firstSentNanos;
-        /** Earlier than {@link #firstSentNanos} if the request has waited so long that its client has given up. */
+        /** Earlier than {@link #firstSentNanos} if the request arrived past {@link Timing#START_DEADLINE}. */
         final long declaredSentNanos;
 
         final Consumer<ClientReply> onReply;
@@ -93,9 +93,11 @@ public final class Gateway {
                 : request;
         // Even an overdue retry gets time to fetch its stored answer.
         long ageNanos = Math.clamp(request.getAgeNanos(), 0, Timing.START_DEADLINE);
-        // The leader must know of a longer wait, as in a paused node's socket, since later requests may have overtaken
-        // it.
-        long declaredAgeNanos = request.getAgeNanos() > MAX_RETRY_AGE ? MAX_RETRY_AGE : ageNanos;
+        // The leader must know the whole wait, since later requests may have overtaken this one. A client's last retry
+        // keeps one tick for its way there.
+        long declaredAgeNanos = request.getAgeNanos() > MAX_RETRY_AGE
+                ? MAX_RETRY_AGE
+                : Math.clamp(request.getAgeNanos(), 0, Timing.REQUEST_TIMEOUT - TICK_INTERVAL);
         Call call = new Call(lastCallId, keyed, nowNanos - ageNanos, nowNanos - declaredAgeNanos, onReply);
         callsById.put(call.id, call);
         forward(call, nowNanos);

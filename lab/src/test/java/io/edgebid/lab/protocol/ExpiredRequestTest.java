@@ -98,6 +98,21 @@ class ExpiredRequestTest extends AbstractUpdateTest {
         assertThat(city.awaitReply(reply).hasTask()).isTrue();
     }
 
+    @Test
+    void lateRetryThatTheNetworkDelaysPastItsTimeoutIsNotExecuted() {
+        CityFixture.FrameCapture requests =
+                city.interceptFrames(sent -> sent.frame().hasRequest());
+        ClientRequest.Builder cancellation =
+                ClientRequest.newBuilder().setCancelTaskId(TASK).setAgeNanos(Timing.fromMillis(1980));
+        city.getNode(ORIGIN, WORKER).sendRequest(cancellation.build(), _ -> {});
+        city.advanceMillis(250);
+
+        requests.deliverFrames();
+        city.advanceMillis(5000);
+
+        assertRunningAt(TASK, ORIGIN);
+    }
+
     private ClientReply sendWithAge(ClientRequest.Builder request, double ageMillis) {
         CompletableFuture<ClientReply> reply = new CompletableFuture<>();
         city.getNode(ORIGIN, WORKER)

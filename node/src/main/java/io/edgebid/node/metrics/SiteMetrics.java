@@ -40,7 +40,7 @@ final class SiteMetrics {
         addGauge(
                 "assigned_tasks",
                 "Tasks of this origin that are assigned to a site, and so may have one execution each.",
-                SiteStatistics::placedTaskCount);
+                SiteStatistics::assignedTaskCount);
         addGauges(
                 "machines",
                 "Machines, by whether they can take tasks.",

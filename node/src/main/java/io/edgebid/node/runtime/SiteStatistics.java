@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * What a leader measures in its committed ledger for the metrics.
  *
  * @param maxSlotRatio the committed and held slots over the declared ones, on the machine where that is highest
+ * @param assignedTaskCount the placed tasks, and the ended ones that may still be stopping
  * @param oldestHoldAgeSeconds infinite for a hold of unknown age, as after a restart
  */
 public record SiteStatistics(
@@ -29,6 +30,7 @@ public record SiteStatistics(
         double maxSlotRatio,
         double maxMemoryRatio,
         double uplinkRatio,
+        int assignedTaskCount,
         int placedTaskCount,
         int pendingTaskCount,
         int holdCount,
@@ -57,8 +59,10 @@ public record SiteStatistics(
             maxMemoryRatio = Math.max(maxMemoryRatio, computeRatio(reserved.memoryMib(), machine.memoryMib()));
         }
         int liveTaskCount = 0;
+        int stoppingTaskCount = 0;
         for (TaskRecord task : ledger.getTasks().viewAll()) {
             liveTaskCount += TaskTable.hasEnded(task) ? 0 : 1;
+            stoppingTaskCount += TaskTable.hasEnded(task) && task.hasPlacement() ? 1 : 0;
         }
         int pendingTaskCount = ledger.getTasks().listPending().size();
         Capacity capacity = ledger.getCapacity();
@@ -67,6 +71,7 @@ public record SiteStatistics(
                 maxSlotRatio,
                 maxMemoryRatio,
                 computeRatio(capacity.getReserved().uplinkMbps(), site.uplinkMbps()),
+                liveTaskCount - pendingTaskCount + stoppingTaskCount,
                 liveTaskCount - pendingTaskCount,
                 pendingTaskCount,
                 reservations.getHoldCount(),

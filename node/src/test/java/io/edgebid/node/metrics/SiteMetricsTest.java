@@ -23,8 +23,8 @@ class SiteMetricsTest {
                 .setQuarantinedSlotCount(5)
                 .putWarmRoom("detector", 8)
                 .build();
-        // Ten tasks are assigned, of which six are pending in a crash loop, and one is unassigned.
-        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 10, 1, 0, 0, 0, 0));
+        // Twelve tasks are assigned, of which two have ended and six are pending in a crash loop. One is unassigned.
+        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 12, 10, 1, 0, 0, 0, 0));
 
         assertThat(new String(registry.formatMetrics(), UTF_8)
                         .replaceAll("node=\"0\",site=\"a\",?", "")
@@ -32,7 +32,7 @@ class SiteMetricsTest {
                 .contains(
                         "edgebid_site_tasks{state=\"pending\"} 7.0",
                         "edgebid_site_tasks{state=\"placed\"} 4.0",
-                        "edgebid_site_assigned_tasks{} 10.0",
+                        "edgebid_site_assigned_tasks{} 12.0",
                         "edgebid_site_failing_tasks{} 6.0",
                         "edgebid_site_unreachable_tasks{} 2.0",
                         "edgebid_site_delayed_moves{} 3.0",

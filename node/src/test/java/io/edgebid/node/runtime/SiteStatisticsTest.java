@@ -7,10 +7,13 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteView;
+import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,22 @@ class SiteStatisticsTest {
         ledger.apply(createRecord(2, ReservationState.RESERVATION_STATE_HELD), Timing.fromMillis(4_000));
 
         assertThat(measureLedger(4_500).oldestHoldAgeSeconds()).isEqualTo(3.5);
+    }
+
+    @Test
+    void countsACancelledTaskAsAssignedUntilItsHostHasReleasedIt() {
+        TaskRecord.Builder task = TaskRecord.newBuilder()
+                .setSpec(TaskSpec.newBuilder().setId("t"))
+                .setState(TaskState.TASK_STATE_CANCELLED)
+                .setPlacement(Placement.newBuilder().setSite("a"));
+
+        ledger.apply(LedgerRecord.newBuilder().setPutTask(task).build(), 0);
+        assertThat(measureLedger(0))
+                .extracting(SiteStatistics::assignedTaskCount, SiteStatistics::placedTaskCount)
+                .containsExactly(1, 0);
+
+        ledger.apply(LedgerRecord.newBuilder().setPutTask(task.clearPlacement()).build(), 0);
+        assertThat(measureLedger(0).assignedTaskCount()).isZero();
     }
 
     private SiteStatistics measureLedger(double nowMs) {
