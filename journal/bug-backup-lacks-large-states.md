@@ -14,5 +14,19 @@ another voter should be backed up.
 
 **Cost.** A voter that is behind stops later, by the time that its disk needs for the files.
 
-**Open.** A file system snapshot of a running slow voter can still lack them (`snapshotOfARunningVoterWithASlowDiskHasEveryState`, expected to fail). Its disk
-cannot write the states as fast as they change, so only older states could be kept. That needs a list of each task's earlier files per node, and was not tried.
+## A snapshot of a running voter
+
+A file system snapshot of a running slow voter still lacked the files, and its tasks restarted from nothing. That disk cannot write the states as fast as they change, so no snapshot of it can have the current ones.
+It also deleted the older ones that it did have.
+
+**Fix.** When a state of one of the site's own tasks is committed without a running voter, the task's record keeps the previous one, which every voter has (`FallbackStates`). The leader renews these one task at a time,
+and removes them once the voter has caught up. A task whose current state is lost continues from there, with a `checkpoint_error`.
+
+The name is in the ledger, so it is consistent with the snapshot's log. A list of files on each node was rejected, since the slow disk would be behind with that list too.
+The origin's ordinary copy could not serve either: after a restore, the reservation's lost state replaces it before the loss is known.
+
+**Tests.** `SlowDiskCheckpointTest.snapshotOfARunningVoter...`, and `earlierStatesAreDeleted...` for the cleanup.
+
+**Cost.** One more file for each such task on each voter, while a disk is behind.
+
+**What cannot be fixed.** The state is as old as that disk needs to write one for each task. A task whose first state the disk has not written yet starts again, with the error.

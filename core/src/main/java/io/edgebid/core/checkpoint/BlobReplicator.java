@@ -81,6 +81,10 @@ public final class BlobReplicator {
     private final Map<RequestKey, Copy> copies = new LinkedHashMap<>();
     private final List<Output.NodeFrame> frames = new ArrayList<>();
     private final Set<Integer> slowDiskNodes = new HashSet<>();
+
+    /** The blobs that this leader has had stored on every voter that was running. */
+    private final Set<BlobReference> completeBlobs = new HashSet<>();
+
     private boolean startDue;
 
     public BlobReplicator(LeaderContext context, Quorum quorum, WorkerLeases workers, PeerTable peers) {
@@ -100,6 +104,11 @@ public final class BlobReplicator {
             (key.urgent() ? urgentRequests : periodicRequests).put(key, request);
             startDue = true;
         }
+    }
+
+    /** Returns whether every running voter is known to have a blob that a row names, or that has just been stored. */
+    boolean isOnAllVoters(BlobReference blob) {
+        return completeBlobs.contains(blob);
     }
 
     void setDiskSlow(int node, boolean slow) {
@@ -141,6 +150,7 @@ public final class BlobReplicator {
 
     /** Repeats lost commands and ends the waits for a last voter. Runs {@code afterEach} after each copy. */
     public void tick(Runnable afterEach) {
+        completeBlobs.retainAll(context.getLedger().viewBlobs());
         if (copies.isEmpty()) {
             return;
         }
@@ -245,6 +255,9 @@ public final class BlobReplicator {
             return false;
         }
         removeCopy(key);
+        if (voters.stream().filter(workers::isReporting).allMatch(copy.holders::contains)) {
+            completeBlobs.add(copy.request.blob());
+        }
         copy.request.onStored().run();
         return true;
     }

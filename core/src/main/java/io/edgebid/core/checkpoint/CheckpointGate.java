@@ -33,6 +33,7 @@ public final class CheckpointGate {
     private final LeaderContext context;
     private final PeerTable peers;
     private final BlobReplicator replicator;
+    private final FallbackStates fallbacks;
     private final StoreDelays storeDelays = new StoreDelays();
     private final ExecutionSupervisor supervisor;
     private final Host host;
@@ -44,6 +45,7 @@ public final class CheckpointGate {
             LeaderContext context,
             PeerTable peers,
             BlobReplicator replicator,
+            FallbackStates fallbacks,
             ExecutionSupervisor supervisor,
             Host host,
             Origin origin,
@@ -51,6 +53,7 @@ public final class CheckpointGate {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
+        this.fallbacks = fallbacks;
         this.supervisor = supervisor;
         this.host = host;
         this.origin = origin;
@@ -200,7 +203,10 @@ public final class CheckpointGate {
                     new Source(context.getSiteId(), List.of(node)),
                     () -> {
                         storeDelays.recordStored(status.getExecutionId(), reportNanos);
-                        supervisor.handleStoredStatus(status, running);
+                        fallbacks.replaceState(
+                                reservation.getHoldId(),
+                                checkpoint,
+                                () -> supervisor.handleStoredStatus(status, running));
                     });
             if (!running) {
                 // The worker must stay until its blob is stored, and then says so again.

@@ -53,9 +53,16 @@ public final class LostBlobs {
         String error = "its checkpoint of %d bytes is lost: no disk of site %s has it"
                 .formatted(blob.getSize(), context.getSiteId());
         List.copyOf(context.getLedger().getTasks().viewAll()).stream()
+                .filter(task -> task.getFallbackCheckpoint().getBlob().equals(blob))
+                .forEach(task -> {
+                    origin.getResults().saveFallback(task, null);
+                    context.endTransaction();
+                });
+        List.copyOf(context.getLedger().getTasks().viewAll()).stream()
                 .filter(task -> task.getCheckpoint().getBlob().equals(blob))
                 .forEach(task -> {
                     origin.dropCheckpoint(task, error);
+                    origin.getResults().restoreFallback(task.getSpec().getId());
                     context.endTransaction();
                 });
         context.getLedger()
@@ -64,6 +71,10 @@ public final class LostBlobs {
                 .filter(reservation -> reservation.getCheckpoint().getBlob().equals(blob))
                 .toList()
                 .forEach(reservation -> {
+                    if (context.isLocal(reservation.getOrigin())) {
+                        origin.getResults()
+                                .restoreFallback(reservation.getSpec().getId());
+                    }
                     supervisor.dropCheckpoint(reservation, error);
                     context.endTransaction();
                 });

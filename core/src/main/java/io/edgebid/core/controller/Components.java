@@ -4,6 +4,7 @@ import io.edgebid.core.cache.CachePlanner;
 import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.checkpoint.BlobReplicator;
 import io.edgebid.core.checkpoint.CheckpointGate;
+import io.edgebid.core.checkpoint.FallbackStates;
 import io.edgebid.core.checkpoint.LostBlobs;
 import io.edgebid.core.checkpoint.StatusRelay;
 import io.edgebid.core.health.MachineSelector;
@@ -71,6 +72,7 @@ final class Components {
     final MoveCoordinator moves;
     final RequestTimer requestTimer;
     final BlobReplicator blobs;
+    final FallbackStates fallbacks;
     final CheckpointGate checkpoints;
     final LostBlobs lostBlobs;
     final StatusRelay statusRelay;
@@ -120,7 +122,8 @@ final class Components {
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
         requestTimer = new RequestTimer(context, requests, moves, origin);
         blobs = new BlobReplicator(context, quorum, workers, peers);
-        checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, origin, moves);
+        fallbacks = new FallbackStates(context, quorum, workers, blobs, origin);
+        checkpoints = new CheckpointGate(context, peers, blobs, fallbacks, supervisor, host, origin, moves);
         statusRelay = new StatusRelay(context, peers, blobs, origin, supervisor.getStateSender());
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin, statusRelay);
         releaseRelay = new ReleaseRelay(context, host, origin);

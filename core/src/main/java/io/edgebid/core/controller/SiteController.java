@@ -147,7 +147,10 @@ public final class SiteController {
         advanceTime(nowNanos);
         runWhenWorkersKnown(() -> {
             switch (report.getBodyCase()) {
-                case STORE_RESULT -> components.blobs.handleResult(node, report.getStoreResult());
+                case STORE_RESULT -> {
+                    components.blobs.handleResult(node, report.getStoreResult());
+                    components.fallbacks.handleResult(node, report.getStoreResult());
+                }
                 case DELETION_REQUEST ->
                     components.blobs.handleDeletionRequest(
                             node, components.statusRelay.omitKeptBlobs(report.getDeletionRequest()));
@@ -278,6 +281,7 @@ public final class SiteController {
         components.supervisor.tick();
         endTransaction();
         components.blobs.tick(this::endTransaction);
+        components.fallbacks.tick();
         components.statusRelay.tick();
         components.grantor.tick(components.origin);
         components

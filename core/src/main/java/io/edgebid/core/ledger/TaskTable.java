@@ -218,7 +218,7 @@ public final class TaskTable {
         }
         sizeBytes += task.getSerializedSize();
         counts.account(task, 1);
-        blobs.account(task.getCheckpoint(), 1);
+        accountBlobs(task, 1);
         if (task.hasPlacement()
                 && (task.getEpoch() > task.getFirstEpoch()
                         || !task.getPlacement().getSite().equals(siteId))) {
@@ -279,7 +279,7 @@ public final class TaskTable {
         sizeBytes = source.sizeBytes;
         counts.copyFrom(source.counts);
         if (!source.blobs.viewBlobs().isEmpty()) {
-            byId.values().forEach(task -> blobs.account(task.getCheckpoint(), 1));
+            byId.values().forEach(task -> accountBlobs(task, 1));
         }
     }
 
@@ -317,6 +317,11 @@ public final class TaskTable {
         cutoverNanos.remove(taskId);
         sizeBytes -= task.getSerializedSize();
         counts.account(task, -1);
-        blobs.account(task.getCheckpoint(), -1);
+        accountBlobs(task, -1);
+    }
+
+    private void accountBlobs(TaskRecord task, int sign) {
+        blobs.account(task.getCheckpoint(), sign);
+        blobs.account(task.getFallbackCheckpoint(), sign);
     }
 }

@@ -37,6 +37,27 @@ public final class ResultRecorder {
                 : Checkpoints.hasNewerLateState(reported, task.getCheckpoint()) && !hasRestarted(task, reported);
     }
 
+    /** Stores or, if {@code fallback} is null, removes the state from which the task continues if its current one is lost. */
+    public void saveFallback(TaskRecord task, @Nullable Checkpoint fallback) {
+        writer.saveTask(
+                fallback == null
+                        ? task.toBuilder().clearFallbackCheckpoint()
+                        : task.toBuilder().setFallbackCheckpoint(fallback));
+    }
+
+    /** Makes the task's fallback its stored state, unless it has a newer one. */
+    public void restoreFallback(String taskId) {
+        TaskRecord task = tasks.findById(taskId);
+        if (task != null
+                && task.hasFallbackCheckpoint()
+                && (!Checkpoints.hasState(task.getCheckpoint())
+                        || Checkpoints.hasNewerState(task.getFallbackCheckpoint(), task.getCheckpoint()))) {
+            writer.saveTask(task.toBuilder()
+                    .setCheckpoint(Checkpoints.raiseElapsed(
+                            task.getFallbackCheckpoint(), task.getCheckpoint().getElapsedMs())));
+        }
+    }
+
     /** Stores the state and the progress, or shows a checkpoint error if the task has lost that state. */
     void recordResults(PlacementStatus status) {
         TaskRecord task = findLiveTask(status);

@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.proto.Answer;
@@ -41,6 +42,9 @@ final class TaskWriter {
         }
         if (!Placements.isOwedNewSpec(builder)) {
             builder.clearVersionCompleted();
+        }
+        if (builder.hasFallbackCheckpoint() && TaskTable.hasEnded(builder.build())) {
+            builder.clearFallbackCheckpoint();
         }
         forwarding.update(builder);
         TaskRecord task = builder.build();

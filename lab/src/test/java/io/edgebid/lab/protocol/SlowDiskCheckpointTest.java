@@ -14,6 +14,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
+import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
 import io.edgebid.lab.simulation.Transmission;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stalled or slow disk delays no large checkpoint, not even those of its own machine's tasks. */
 class SlowDiskCheckpointTest extends AbstractCheckpointTest {
@@ -154,14 +154,39 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a running voter's disk may be behind with the large states",
-            withExceptions = AssertionError.class)
     void snapshotOfARunningVoterWithASlowDiskHasEveryState() throws IOException {
-        assertCompleteBackup(_ -> {});
+        List<String> taskIds = assertCompleteBackup(_ -> {});
+
+        assertThat(taskIds).anyMatch(this::hasReportedLoss);
+        taskIds.stream().filter(id -> !hasReportedLoss(id)).forEach(this::assertAtMostTenSecondsLost);
     }
 
-    private void assertCompleteBackup(Consumer<SimulatedNode> prepareBackup) throws IOException {
+    @Test
+    void snapshotOfARunningVoterWithASlowDiskHasStatesFromAfterItBecameSlow() throws IOException {
+        for (String id : assertCompleteBackup(_ -> city.advanceMillis(270_000))) {
+            List<RecordedExecution> executions = states.listExecutions(id);
+            assertThat(readResultCount(executions.getLast().getInitialState()))
+                    .isGreaterThan(readResultCount(executions.getFirst().getLastState()) / 2);
+        }
+    }
+
+    @Test
+    void earlierStatesAreDeletedOnceTheSlowDiskHasRecovered() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
+        SimulatedNode slow = findFollower();
+        submitTasks(12, slow);
+        city.delaySyncs(slow, 1500);
+        city.advanceMillis(30_000);
+        city.delaySyncs(slow, 1);
+        city.advanceMillis(15_000);
+
+        freezeState();
+
+        assertThat(city.listNodes(ORIGIN))
+                .allSatisfy(node -> assertThat(listBlobFiles(node)).hasSize(12));
+    }
+
+    private List<String> assertCompleteBackup(Consumer<SimulatedNode> prepareBackup) throws IOException {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
         SimulatedNode slow = findFollower();
         List<String> taskIds = submitTasks(12, slow);
@@ -185,6 +210,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                                 .getInitialState()
                                 .size())
                         .isEqualTo(stateSize));
+        return taskIds;
     }
 
     @Test
