@@ -17,8 +17,7 @@ later commit, of a removal or a promotion too, needs one of the two.
 
 **Tests.** `StalledFollowerTest`: five cases fail without the abstention. A sixth shows that one stall beside a dead voter stops no task.
 
-**Cost and limits.** A site whose disks all take over 0.9 s twice in a row elects a leader up to 5 s later. `TOLERANCE` can still be 1 while such a voter answers
-heartbeats, so the restart then interrupts the site for a few seconds.
+**Cost and limits.** A site whose disks all take over 0.9 s twice in a row elects a leader up to 5 s later. `TOLERANCE` [counts no such voter](bug-tolerance-counts-slow-disk.md).
 
 **After a crash, found by a model that tested the fix from outside.** The abstention ends every 5 s, since only a sync can show that the disk has healed. `site recover`
 then saw the next leader, and refused two of four orders. It now counts only a leader that has committed in its term.

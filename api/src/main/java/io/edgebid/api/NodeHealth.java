@@ -30,6 +30,8 @@ public record NodeHealth(
         WITHDRAWN,
         /** The site was restored or recovered, and waits until the executions that it has forgotten have stopped. */
         RECONCILING,
+        /** This voter's latest sync took over 0.9 s, so the site needs both other voters. */
+        SLOW_DISK,
         /** A reason of a later release. */
         @JsonEnumDefaultValue
         UNRECOGNIZED

@@ -83,6 +83,64 @@ class StalledFollowerTest extends AbstractCheckpointTest {
         assertThat(result.join().recovered()).isTrue();
     }
 
+    /** The site is idle after the first syncs. A removal of a machine counts the ready voters. */
+    @ParameterizedTest
+    @CsvSource({"800, false", "1500, false", "600000, false", "800, true", "1500, true", "600000, true"})
+    void voterWithASlowDiskGivesNoFailureTolerance(int syncDelayMs, boolean leader) {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
+        SimulatedNode slow = leader ? city.getLeader(ORIGIN) : findFollower();
+        startFailing(slow, syncDelayMs);
+
+        for (int readingCount = 0; readingCount < 100; readingCount++) {
+            assertThat(city.getSite(ORIGIN).getFailureTolerance()).isZero();
+            assertThat(city.listNodes(ORIGIN))
+                    .filteredOn(node -> !node.getStatus().ready())
+                    .isEqualTo(syncDelayMs > 900 ? List.of(slow) : List.of());
+            city.advanceMillis(230);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 500", "2, 5500"})
+    void idleSiteRegainsItsFailureToleranceOnceTheDiskHasHealed(int stallCount, int timeoutMillis) {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
+        SimulatedNode follower = findFollower();
+        for (String id : createIds(TASK, stallCount)) {
+            follower.stallDisk(Timing.fromMillis(1500));
+            city.submitTask(ORIGIN, createTask(id).setAcceleratorSlots(17));
+            city.advanceMillis(1200);
+            assertThat(city.getSite(ORIGIN).getFailureTolerance()).isZero();
+            city.advanceMillis(301);
+        }
+
+        city.advanceMillis(timeoutMillis);
+
+        assertThat(city.getSite(ORIGIN).getFailureTolerance()).isOne();
+        assertThat(follower.getStatus().ready()).isTrue();
+        // The log opens with the empty record of the probe.
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.INTACT));
+        city.runUntil(() -> follower.getStatus().ready(), 10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, false", "300, true", "590, false", "590, true"})
+    void restartStopsNoTaskWhileASlowVoterCountsInTheFailureTolerance(int syncDelayMs, boolean restartsLeader) {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();
+        SimulatedNode slow = findFollower();
+        SimulatedNode restarted = restartsLeader ? city.getLeader(ORIGIN) : findOtherFollower(slow);
+        city.submitPinnedTask(ORIGIN, createTask(TASK), slow.getId().index());
+        startFailing(slow, syncDelayMs);
+        assertThat(city.getSite(ORIGIN).getFailureTolerance()).isOne();
+
+        restarted.shutDown();
+        city.runUntil(() -> !restarted.isAlive(), 20_000);
+        restarted.restart(DiskState.INTACT);
+        city.advanceMillis(20_000);
+
+        assertExecutionSites(TASK, ORIGIN);
+        assertRunningAt(TASK, ORIGIN);
+    }
+
     @Test
     void oneStallBesideADeadVoterStopsNoTask() {
         city = CityFixture.builder().addSite(ORIGIN, 3, 16).startCity();

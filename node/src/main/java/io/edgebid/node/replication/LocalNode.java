@@ -302,7 +302,8 @@ final class LocalNode {
         }
         message.setSenderIncarnation(endpoint.incarnation())
                 .setRecipientIncarnation(recipient.incarnation())
-                .setMaxLedgerFormat(replica.getFormatVersion());
+                .setMaxLedgerFormat(replica.getFormatVersion())
+                .setDiskSlow(store.isLatestSyncStalled());
         Frame frame = Frame.newBuilder()
                 .setReplication(message.build().toByteString())
                 .build();

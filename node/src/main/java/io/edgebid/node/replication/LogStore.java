@@ -33,9 +33,10 @@ final class LogStore {
     static final String LOG_FILE = "log";
     private static final long SLOW_SYNC_NANOS = 200_000_000;
     private static final int MAX_SLOW_SYNC_COUNT = 3;
+    /** As long as the slow syncs that end a leadership. */
+    private static final long STALLED_SYNC_NANOS = MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS;
     /** A leader that needs this node's acknowledgement steps down during a longer sync. */
-    private static final long FAILING_SYNC_NANOS =
-            MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS + RaftScheduler.LEADER_TIMEOUT_NANOS;
+    private static final long FAILING_SYNC_NANOS = STALLED_SYNC_NANOS + RaftScheduler.LEADER_TIMEOUT_NANOS;
     /** Long enough for the others to recover without this node. Only a new sync shows whether its disk has healed. */
     private static final long FAILING_DURATION_NANOS = 5_000_000_000L;
 
@@ -68,6 +69,7 @@ final class LogStore {
     private long lastSyncNanos;
     private long totalSyncNanos;
     private long failingUntilNanos = Long.MIN_VALUE;
+    private long nextProbeNanos = Long.MIN_VALUE;
 
     /** A snapshot and the entries after it. */
     record StoredLog(long snapshotIndex, ByteString snapshot, List<RaftEntry> entries) {}
@@ -180,9 +182,29 @@ final class LogStore {
         long syncNanos = writes.getElapsedNanos();
         boolean failing = Math.min(lastSyncNanos, syncNanos) > FAILING_SYNC_NANOS;
         failingUntilNanos = failing ? loop.nanoTime() + FAILING_DURATION_NANOS : Long.MIN_VALUE;
-        lastSyncNanos = syncNanos;
+        recordSync(syncNanos);
         totalSyncNanos += lastSyncNanos;
         slowSyncCount = lastSyncNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
+    }
+
+    /** One stall is probed at once. A disk that stays slow is probed seldom, since an append would wait for the probe. */
+    private void recordSync(long syncNanos) {
+        boolean repeated = Math.min(lastSyncNanos, syncNanos) > STALLED_SYNC_NANOS;
+        nextProbeNanos = loop.nanoTime() + (repeated ? FAILING_DURATION_NANOS : 0);
+        lastSyncNanos = syncNanos;
+    }
+
+    /** Appends an empty record after a stalled sync, since an idle site would never show that the disk has healed. */
+    void probeDisk() {
+        AtomicReference<WriteAheadLog> current = file;
+        if (current != null
+                && lastSyncNanos > STALLED_SYNC_NANOS
+                && writes.isEmpty()
+                && loop.nanoTime() >= nextProbeNanos) {
+            writes.submitWrite(
+                    () -> requireNonNull(current.get()).appendRecord(LogFileRecord.getDefaultInstance()),
+                    () -> recordSync(writes.getElapsedNanos()));
+        }
     }
 
     /** Returns whether the file holds the log of this incarnation. */
@@ -410,8 +432,17 @@ final class LogStore {
         return loop.nanoTime() < failingUntilNanos || writes.getElapsedNanos() > FAILING_SYNC_NANOS;
     }
 
-    /** Returns whether the write in progress has taken as long as the slow syncs that end a leadership. */
     boolean isDiskStalled() {
-        return writes.getElapsedNanos() > MAX_SLOW_SYNC_COUNT * SLOW_SYNC_NANOS;
+        return writes.getElapsedNanos() > STALLED_SYNC_NANOS;
+    }
+
+    /** Returns whether a quorum with this node would commit too slowly to keep the leases, by its latest sync. */
+    boolean isLatestSyncStalled() {
+        return lastSyncNanos > STALLED_SYNC_NANOS || isDiskStalled();
+    }
+
+    /** Returns whether a quorum with this node would commit nothing, by its latest sync. */
+    boolean isLatestSyncFailing() {
+        return Math.max(lastSyncNanos, writes.getElapsedNanos()) > FAILING_SYNC_NANOS;
     }
 }

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -287,10 +288,16 @@ final class RaftMember {
         });
     }
 
-    int getFailureTolerance() {
-        return isRaftLeader()
-                ? Math.max(0, listResponsiveVoters().size() + 1 - getState().leaderElectionQuorumSize())
-                : 0;
+    /** A voter with a slow disk still answers heartbeats, but cannot stand in for another. */
+    int getFailureTolerance(IntPredicate isDiskSlow) {
+        if (!isRaftLeader()) {
+            return 0;
+        }
+        long followerCount = listResponsiveVoters().stream()
+                .filter(voter -> !isDiskSlow.test(voter.node()))
+                .count();
+        int ownCount = local.getStore().isLatestSyncStalled() ? 0 : 1;
+        return (int) Math.max(0, followerCount + ownCount - getState().leaderElectionQuorumSize());
     }
 
     /** Gives up leadership without a quorum or with a slow disk. */

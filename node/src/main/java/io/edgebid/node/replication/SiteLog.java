@@ -75,6 +75,10 @@ public final class SiteLog implements ReplicatedLog {
         if (member != null) {
             member.checkLeaderHealth();
             member.compactLog();
+            // A recovery's writes must not wait for a probe.
+            if (member.hasLeader()) {
+                local.getStore().probeDisk();
+            }
         }
         findReplacement().ifPresent(current -> {
             current.contactStandbys();
@@ -167,6 +171,7 @@ public final class SiteLog implements ReplicatedLog {
     private void handleMessage(int node, ReplicationMessage message) {
         Endpoint sender = new Endpoint(node, message.getSenderIncarnation());
         peers.recordFormat(sender, message.getMaxLedgerFormat());
+        peers.setDiskSlow(node, message.getDiskSlow());
         boolean addressed =
                 message.getRecipientIncarnation() == local.getEndpoint().incarnation();
         if (message.hasStatus()) {
@@ -269,6 +274,11 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isFailingVoter() {
+        return local.getStore().isLatestSyncFailing() && local.getVoters().size() == Site.VOTER_COUNT && isVoter();
+    }
+
+    @Override
     public boolean isRedundant() {
         return local.getVoters().size() == Site.VOTER_COUNT
                 && local.getOtherNodes().containsAll(local.getVoters());
@@ -277,7 +287,7 @@ public final class SiteLog implements ReplicatedLog {
     @Override
     public int getFailureTolerance() {
         RaftMember member = local.getMember();
-        return member == null ? 0 : member.getFailureTolerance();
+        return member == null ? 0 : member.getFailureTolerance(peers::isDiskSlow);
     }
 
     @Override

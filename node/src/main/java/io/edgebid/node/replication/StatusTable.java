@@ -3,12 +3,14 @@ package io.edgebid.node.replication;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.proto.PeerStatus;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** The statuses that other nodes of the site sent within the last second, and the formats that they advertise. */
+/** The statuses that other nodes of the site sent within the last second, and what each one's latest message advertises. */
 final class StatusTable {
     private static final long STATUS_LIFETIME_NANOS = 1_000_000_000;
 
@@ -16,6 +18,8 @@ final class StatusTable {
     private final Map<Integer, ReceivedStatus> peersByNode = new TreeMap<>();
 
     private final Map<Integer, AdvertisedFormat> formatsByNode = new TreeMap<>();
+
+    private final Set<Integer> slowNodes = new HashSet<>();
 
     private record AdvertisedFormat(long incarnation, int version) {}
 
@@ -36,6 +40,18 @@ final class StatusTable {
 
     void recordFormat(Endpoint sender, int version) {
         formatsByNode.put(sender.node(), new AdvertisedFormat(sender.incarnation(), version));
+    }
+
+    void setDiskSlow(int node, boolean slow) {
+        if (slow) {
+            slowNodes.add(node);
+        } else {
+            slowNodes.remove(node);
+        }
+    }
+
+    boolean isDiskSlow(int node) {
+        return slowNodes.contains(node);
     }
 
     /** Returns the highest ledger format that this incarnation can apply; 0 unless it sent its node's last message. */

@@ -80,6 +80,10 @@ final class WriteQueue {
         barrier = writes.peekLast();
     }
 
+    boolean isEmpty() {
+        return writes.isEmpty();
+    }
+
     boolean isHoldingEffects() {
         return barrier != null;
     }

@@ -60,6 +60,9 @@ final class NodeLifecycle {
         if (!leaders.isLeaderReady()) {
             return Reason.MEASURING_PEERS;
         }
+        if (log.isFailingVoter()) {
+            return Reason.SLOW_DISK;
+        }
         // A restarted voter counts as failed until it has rejoined. Later changes of voters do not affect readiness.
         joined |= completeVoter || log.isRedundant();
         return joined ? null : Reason.JOINING;
