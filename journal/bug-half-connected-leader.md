@@ -22,6 +22,9 @@ Handing over whenever peers are silent was rejected: a dead standby or a cut of 
 A site that has lost all its disks also gets only relayed envelopes at first, which echo a higher term than its own. Those do not count.
 Relaying through a follower would leave the other side addressing a leader that it cannot reach.
 
+If the whole site's outgoing packets are lost, its leader receives exactly what it would if only its own were, so it hands over in vain. Its successor has never been heard, and stays.
+That costs one failover. `oneWayCutOfAWholeSiteCostsAtMostOneHandover` shows that no task stops for it, and that a task still returns within 10 s.
+
 ## Test
 
 `HalfConnectedLeaderTest`, which also checks that those two cases move no leadership.

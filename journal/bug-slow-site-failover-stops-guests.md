@@ -29,9 +29,23 @@ I traced it in the simulator, with round trips of 65 to 195 ms. Of the 4 s of a 
 
 Those round trips exceed the limit of 150 ms in a sixth of the draws.
 
+## What remains
+
+With one constant round trip in every site, the same pauses stop tasks more often, and a site's own tasks too. Of 160 simulated pauses each, with 10 ms to the origin:
+
+| Round trip, ms | Stopped a guest | With 200 ms to the origin | Stopped an own task |
+|---|---|---|---|
+| 115 | 0 | 3 | 0 |
+| 130 | 13 | 52 | 17 |
+| 148 | 29 | 69 | 35 |
+
+Renewing the site lease sooner, by three times the commit latency, gave 0, 14 and 21, and was dropped: the worker lease ends too. In three traces at 130 ms, the votes arrived at about 670 ms, the term's first entry
+left 230 ms later and committed at 1,030, and the last worker's grant left at 1,700. Each confirmation of leadership took 225 ms instead of one round trip, apparently because MicroRaft keeps one request per follower in flight.
+A fix must change that flow control, or lengthen the leases, which delays every restart. Neither was built.
+
 ## Test
 
-`SlowSiteNetworkTest`.
+`SlowSiteNetworkTest`, whose case at 148 ms is expected to fail.
 
 ## Cost
 

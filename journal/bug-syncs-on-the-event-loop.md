@@ -27,7 +27,11 @@ A stalled node keeps the last 64 messages for each held write.
 
 ## Open
 
-A site's only voter still syncs on its loop when it becomes leader, since MicroRaft then counts its log as durable. A write that the kernel cannot interrupt keeps the process until it ends.
+A site's only voter still syncs on its loop when it becomes leader, since MicroRaft then counts its log as durable. `StalledSyncTest.onlyVoterAnswersInTimeIfItsDiskStallsAtTheStartOfATerm` is expected to fail for that.
+MicroRaft runs that flush directly, past the executor, and commits as soon as it returns. So a flush that does not wait would commit a term that a crash can lose, and replacing the task needs a private field. Neither would save a task,
+since a term that has not committed grants no lease. A write that the kernel cannot interrupt keeps the process until it ends.
 
 **What was left, found by a model that tested the fix from outside.** A leader still blocked at each snapshot: MicroRaft flushes after the chunks, and the store took
 every flush of a leader for a sole voter's election. That flush no longer waits. `StalledSyncTest.leadersStallBeforeASnapshotStopsNoTask` fails without that.
+
+The mark for that flush stays set on a follower whose snapshot transfer is abandoned, as a model noticed. That is harmless: it matters only to a sole voter, and a follower becomes one only as the founder of a new group, which has a new mark.

@@ -6,9 +6,12 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.Conditions;
+import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's nodes may be up to 150 ms apart, and a failover must then still fit in its guests' leases. */
 class SlowSiteNetworkTest extends AbstractProtocolTest {
@@ -18,6 +21,40 @@ class SlowSiteNetworkTest extends AbstractProtocolTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void shortPauseOfTheHostsLeaderStopsNoGuest(long seed) {
+        startGuests(seed);
+        // Round trips of 65 to 195 ms.
+        city.getSimulation()
+                .setConditions(Conditions.createReliable(Timing.fromMillis(65), Conditions.DEFAULT.syncNanos()));
+
+        pauseLeaders();
+
+        createIds(TASK, 3).forEach(taskId -> assertExecutionSites(taskId, HOST));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: at round trips over about 120 ms within a site, a failover can outlast the leases",
+            withExceptions = AssertionError.class)
+    void shortPauseStopsNoGuestIfEveryRoundTripIsJustUnderTheLimit() {
+        startGuests(1);
+        SimulatedCity simulation = city.getSimulation();
+        city.interceptFrames(sent -> {
+            if (sent.isLocal()) {
+                simulation
+                        .getEvents()
+                        .schedule(
+                                Timing.fromMillis(74),
+                                () -> simulation.getNetwork().deliverFrame(sent));
+            }
+            return sent.isLocal();
+        });
+
+        pauseLeaders();
+
+        createIds(TASK, 3).forEach(taskId -> assertExecutionSites(taskId, HOST));
+    }
+
+    private void startGuests(long seed) {
         city = CityFixture.builder().setSeed(seed).addSites(ORIGIN, HOST, SPARE).startCity();
         for (SimulatedNode node : city.listNodes(HOST)) {
             node.getProcessModel().setKillMarginNanos(KILL_MARGIN);
@@ -27,11 +64,10 @@ class SlowSiteNetworkTest extends AbstractProtocolTest {
         createIds(TASK, 3)
                 .forEach(taskId ->
                         assertPlaced(submitToHost(ORIGIN, createTask(taskId).setAcceleratorSlots(4), HOST), HOST));
-        // Round trips of 65 to 195 ms.
-        city.getSimulation()
-                .setConditions(Conditions.createReliable(Timing.fromMillis(65), Conditions.DEFAULT.syncNanos()));
-        city.advanceMillis(6000);
+    }
 
+    private void pauseLeaders() {
+        city.advanceMillis(6000);
         for (int index = 0; index < 40; index++) {
             SimulatedNode leader = city.getLeader(HOST);
             leader.pause();
@@ -39,7 +75,5 @@ class SlowSiteNetworkTest extends AbstractProtocolTest {
             leader.resume();
             city.advanceMillis(4200 + 37 * index);
         }
-
-        createIds(TASK, 3).forEach(taskId -> assertExecutionSites(taskId, HOST));
     }
 }
