@@ -34,6 +34,7 @@ final class CallExecution<T> implements RetryLoop.Environment {
                     ProblemType.METHOD_NOT_ALLOWED,
                     ProblemType.REQUEST_TIMEOUT,
                     ProblemType.BODY_TOO_LARGE,
+                    ProblemType.RECOVERY_REFUSED,
                     ProblemType.TOO_MANY_REQUESTS)
             .map(ProblemType::getUri)
             .collect(Collectors.toUnmodifiableSet());

@@ -231,6 +231,19 @@ class SiteClientTest {
     }
 
     @Test
+    void refusedRecoveryAfterALostResponseIsNoRejection() throws Exception {
+        var answer = client.recoverSite();
+        first.takeRequest().close();
+        second.answerRequest(ProblemType.RECOVERY_REFUSED.createProblem("the site has a leader"));
+
+        assertThatThrownBy(answer::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        failure -> assertThat(failure.getProblem().status()).isEqualTo(503));
+    }
+
+    @Test
     void failsOnceEveryAttemptIsRejected() throws Exception {
         var answer = client.offloadTask("a");
         HttpExchange original = first.takeRequest();
