@@ -14,10 +14,12 @@ A `PUT` and a diff filled in the site's current default, and compared the result
 
 A task's record keeps the default of its submission, and updates use that. Keeping the task's current value was simpler, but removing the field from a file would then change nothing.
 
+A model that tested the fix from outside found that a task from release 0.4.0 still restarted. A leader now records the current default in those tasks, once its ledger has format 5.
+
 ## Test
 
-`SiteDefaultTest`.
+`SiteDefaultTest`, with a task from each format.
 
 ## Cost
 
-Three bytes in each task record, from ledger format 5 on. A task that was submitted before that follows the current default, as in 0.4.0. To give existing tasks a new value, name it in their file.
+Three bytes in each task record, from ledger format 5 on. The upgrade rewrites each live task's row once. A task from before it gets the default at that time, since release 0.4.0 did not record whether a value was explicit. To give existing tasks a new value, name it in their file.

@@ -54,6 +54,7 @@ final class RequestHandler {
         this.requests = components.requests;
         this.tasks = context.getLedger().getTasks();
         this.cancellations = new Cancellations(context, components.origin, requests, views);
+        SiteDefaultRecorder.scheduleStep(context);
     }
 
     void handleRequest(RequestTable.Caller caller, ClientRequest request, long firstSentNanos) {

@@ -4,19 +4,26 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of a site's default of {@code on_origin_unreachable}. */
 class SiteDefaultTest extends AbstractUpdateTest {
-    @Test
-    void changedDefaultAppliesOnlyToLaterSubmissions() {
-        city = CityFixture.builder().addSites(ORIGIN).startCity();
+    @ParameterizedTest
+    @ValueSource(ints = {Formats.RELEASE_0_4, Formats.RELEASE_0_5})
+    void changedDefaultAppliesOnlyToLaterSubmissions(int submissionFormat) {
+        CityFixture.Builder builder =
+                CityFixture.builder().addSites(ORIGIN).limitLedgerFormat(ORIGIN, submissionFormat);
+        city = builder.startCity();
         city.submitTask(ORIGIN, createTask(TASK));
         city.submitTask(ORIGIN, createTask("explicit").setOriginLeaseRequired(true));
+        builder.limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5);
+        city.advanceMillis(2000);
         Site origin = city.getSimulation().getDirectory().getSite(ORIGIN);
         SitePolicy policy = origin.policy().withOnOriginUnreachable(SitePolicy.OnOriginUnreachable.RETURN);
         Directory changed = new Directory(
