@@ -26,6 +26,10 @@ The file has whole states, and no blob references. Blobs are deleted only with a
 from its stored checkpoint. Waiting would instead stop every task of a crashed machine until it returns. When the node returns with a newer state, the task gets a `checkpoint_error`.
 So does a task whose lease ends during its stop.
 
+No protocol avoids this. Take two runs that are equal until a node is cut off: in one it is destroyed, and in the other it gets SIGTERM and saves its final states. The other nodes receive the same messages in both,
+and must restart the task in the first, so they restart it in the second. For the same reason, the error cannot show before the node is heard again, unless every crash showed one.
+Going back to the late state would discard what the task has done since. `stopOfAnIsolatedNodeLosesNoStateBesideAFreeMachine` is expected to fail.
+
 **Tests.** `SavedStateTest`, `ExecutionFileTest`.
 
 **Cost.** A returning node with saved results gets its lease one commit later. Without a leader, a node rewrites all of its tasks' states every 3 s, and keeps one more copy of each in memory.

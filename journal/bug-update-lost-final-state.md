@@ -25,4 +25,5 @@ The first came from reading the code. A model that checked a record of requests 
 They cost a write of up to 1 MiB for a completion that is not acknowledged within 200 ms, and its copy to the witnesses of a silent origin.
 
 **What remains.** If the node dies before another has the final state, and stays down, that state exists nowhere else. The site cannot tell whether the node will return, and must restart the task within 4 s.
-The update continues from the last periodic checkpoint, with a `checkpoint_error` if there is one, and otherwise once the node returns. `updateContinuesFromTheFinalStateOfADeadNode` is expected to fail.
+The update continues from the last periodic checkpoint, with a `checkpoint_error`, [also if there is none](bug-known-loss-shown-late.md).
+Withholding the completion until its state is stored would not help: the old version would run again from the same checkpoint. `updateContinuesFromTheFinalStateOfADeadNode` is expected to fail.

@@ -139,7 +139,10 @@ final class ExecutionRecorder {
         checkpoints.handleExecutionEnd(reservation);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
             if (completed) {
-                ended.setState(ReservationState.RESERVATION_STATE_COMPLETED);
+                boolean exitUnknown = lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
+                        || lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
+                ended.setState(ReservationState.RESERVATION_STATE_COMPLETED)
+                        .setExitUnknown(exitUnknown && context.getLedger().hasFormat(Formats.RELEASE_0_5));
             } else if (suspending && !reporter.isConfined(ended)) {
                 ended.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
             }

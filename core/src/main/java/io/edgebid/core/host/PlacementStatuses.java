@@ -26,6 +26,7 @@ final class PlacementStatuses {
                 .setEpoch(reservation.getEpoch())
                 .setMachine(reservation.getMachine())
                 .setCompleted(reservation.getCompleted())
+                .setExitUnknown(reservation.getExitUnknown())
                 .setNotReadyReason(obstacle);
         if (reservation.hasFailures()) {
             status.setFailures(reservation.getFailures());

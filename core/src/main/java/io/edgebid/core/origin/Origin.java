@@ -264,7 +264,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         for (TaskRecord listed : tasks.listPlacedAt(host)) {
             if (hasLostLease.test(listed.getPlacement())) {
                 if (listed.getPlacement().getCompleted() && !TaskTable.hasEnded(listed)) {
-                    handleCompletion(listed, Placements.describeCompletion(listed));
+                    handleCompletion(
+                            listed,
+                            Placements.describeCompletion(listed).toBuilder()
+                                    .setExitUnknown(true)
+                                    .build());
                 }
                 TaskRecord task = tasks.findById(listed.getSpec().getId());
                 if (task != null && task.getEpoch() == listed.getEpoch() && task.hasPlacement()) {
@@ -422,7 +426,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             changed.setCheckpoint(status.getCheckpoint());
         }
         if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
-            ResultRecorder.checkStart(changed.clearStateAwaited(), status);
+            ResultRecorder.checkStart(changed, status);
             writer.answerPlaced(changed.clearPreviousSpec(), Start.STARTED);
             if (changed.hasOwedMove() && Placements.completesOwedMove(changed, context.getSiteId())) {
                 changed.clearOwedMove();
@@ -554,7 +558,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             task.getOwedMoveBuilder().clearPreparationFailed();
         }
         boolean fetching = stateFetches.isFetching(task.getSpec().getId());
-        task.setStateAwaited(fetching && context.getLedger().hasFormat(Formats.RELEASE_0_5));
+        stateFetches.markAwaited(task);
         if (fetching) {
             preparations.dropWinner(task, AbortCause.ofFailure("the task waits for its last state from a witness"));
         }

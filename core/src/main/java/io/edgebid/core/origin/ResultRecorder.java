@@ -81,6 +81,9 @@ public final class ResultRecorder {
             changed.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
             markLocalReservation(task);
         }
+        if (mayLackFinalState(status, changed.getCheckpoint())) {
+            changed.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
+        }
         if (placed) {
             changed.setPlacement(mergeProgress(task.getPlacement(), status, changed.getCheckpoint()));
         }
@@ -89,12 +92,13 @@ public final class ResultRecorder {
         }
     }
 
-    /** Shows a checkpoint error if the execution of {@code status} was confirmed before the stored state arrived. */
+    /** Shows a checkpoint error if the execution of {@code status} was confirmed before the stored or awaited state arrived. */
     static void checkStart(TaskRecord.Builder task, PlacementStatus status) {
         StateVersion stored = Checkpoints.getVersion(task.getCheckpoint());
-        if (stored.getFencingToken() < status.getFencingToken()
-                && stored.getElapsedMs() > status.getCheckpoint().getElapsedMs()) {
-            task.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
+        if (task.getStateAwaited()
+                || (stored.getFencingToken() < status.getFencingToken()
+                        && stored.getElapsedMs() > status.getCheckpoint().getElapsedMs())) {
+            task.setCheckpointError(Checkpoints.LATE_STATE_ERROR).clearStateAwaited();
         }
     }
 
@@ -105,10 +109,19 @@ public final class ResultRecorder {
         boolean lost = (version.getFencingToken() == status.getFencingToken()
                         && last.getVersionsCount() > 0
                         && !version.getIsFinal())
+                || mayLackFinalState(status, last)
                 || Checkpoints.isLoss(status.getCheckpoint(), last);
         if (lost && task.getCheckpointError().isEmpty()) {
             task.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
         }
+    }
+
+    /** A task may report its only state as it exits. */
+    private static boolean mayLackFinalState(PlacementStatus completion, Checkpoint stored) {
+        StateVersion version = Checkpoints.getVersion(stored);
+        return completion.getExitUnknown()
+                && (version.getFencingToken() < completion.getFencingToken()
+                        || (version.getFencingToken() == completion.getFencingToken() && !version.getIsFinal()));
     }
 
     /** Also true if {@link #checkStart} could not tell a start without {@code late} from one with it. */

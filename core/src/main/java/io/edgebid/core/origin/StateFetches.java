@@ -1,12 +1,12 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +18,7 @@ import java.util.SequencedMap;
  * The record of a pending task notes that wait, so that the next leader gives the status time to be repeated.
  */
 public final class StateFetches {
-    private record Fetch(String host, BlobReference blob, long reportNanos) {}
+    private record Fetch(String host, Checkpoint checkpoint, long reportNanos) {}
 
     private final LeaderContext context;
     private final TaskWriter writer;
@@ -44,15 +44,25 @@ public final class StateFetches {
             progressNanosByHost.put(host, context.getNowNanos());
         }
         fetchesByTaskId.putLast(
-                status.getAttempt().getTaskId(),
-                new Fetch(host, status.getCheckpoint().getBlob(), context.getNowNanos()));
+                status.getAttempt().getTaskId(), new Fetch(host, status.getCheckpoint(), context.getNowNanos()));
         TaskRecord task =
                 context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
         if (task != null
-                && (task.getState() == TaskState.TASK_STATE_PENDING || MoveState.of(task) instanceof MoveState.Starting)
+                && (!task.hasPlacement() || status.getEpoch() < task.getEpoch())
                 && !task.getStateAwaited()
                 && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
             writer.saveTask(task.toBuilder().setStateAwaited(true));
+        }
+    }
+
+    /** Notes the wait in the record of a task that has lost its placement, if a newer state has been offered. */
+    void markAwaited(TaskRecord.Builder task) {
+        Fetch fetch = fetchesByTaskId.get(task.getSpec().getId());
+        if (fetch != null
+                && !isAbandoned(fetch)
+                && Checkpoints.hasNewerState(fetch.checkpoint(), task.getCheckpoint())
+                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            task.setStateAwaited(true);
         }
     }
 
@@ -62,7 +72,7 @@ public final class StateFetches {
         Fetch fetch = fetchesByTaskId.get(taskId);
         if (fetch != null && status.getCheckpoint().hasBlob()) {
             progressNanosByHost.put(fetch.host(), context.getNowNanos());
-            if (fetch.blob().equals(status.getCheckpoint().getBlob())) {
+            if (fetch.checkpoint().getBlob().equals(status.getCheckpoint().getBlob())) {
                 fetchesByTaskId.remove(taskId);
             }
         }

@@ -156,7 +156,7 @@ class LateStateTest extends AbstractCheckpointTest {
     }
 
     @Test
-    void newLeaderRestartsATaskWhoseAwaitedStateIsNeverRepeated() {
+    void newLeaderRestartsATaskWhoseAwaitedStateIsNeverRepeatedAndShowsTheLoss() {
         startPendingTaskBesideACutOffSite(100_000);
         city.interceptFrames(isTo(ORIGIN).and(AbstractCheckpointTest::isChunk));
         restartWorker();
@@ -164,6 +164,9 @@ class LateStateTest extends AbstractCheckpointTest {
         city.partitionSites(HOST);
 
         awaitNextExecution(city.getLeader(ORIGIN)::kill, 5000);
+
+        city.advanceMillis(500);
+        assertThat(hasReportedLoss(TASK)).isTrue();
     }
 
     @ParameterizedTest

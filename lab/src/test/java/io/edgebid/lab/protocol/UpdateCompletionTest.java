@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Outcome;
@@ -119,6 +120,31 @@ class UpdateCompletionTest extends AbstractUpdateTest {
 
         assertRunningNewVersion();
         assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateOfATaskThatDiesBeforeItsOnlyStateShowsAnError(boolean siteLost) {
+        completeOldVersionWithoutAState();
+
+        (siteLost ? city.listNodes(HOST) : List.of(city.getNode(HOST, WORKER))).forEach(SimulatedNode::cutPower);
+        city.healCuts();
+        city.advanceMillis(15_000);
+
+        assertRunningNewVersion();
+        assertThat(states.listExecutions(TASK).getLast().getInitialState().size())
+                .isZero();
+        assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @Test
+    void updateOfATaskThatExitsSlowlyShowsNoError() {
+        completeOldVersionWithoutAState();
+
+        city.advanceMillis(15_000);
+
+        assertNoStateLost(TASK);
+        assertThat(hasReportedLoss(TASK)).isFalse();
     }
 
     @Test
@@ -298,6 +324,23 @@ class UpdateCompletionTest extends AbstractUpdateTest {
                 .filteredOn(violation -> violation.rule().isSafety())
                 .allMatch(violation -> violation.rule() == Rule.RUN_AFTER_COMPLETION);
         assertThat(Reruns.listRepeatedCompletions(city, states, TASK)).hasSize(expectedRerunCount);
+    }
+
+    /** The process reports its state only as it exits, which takes 3 s from its completion. */
+    private void completeOldVersionWithoutAState() {
+        stateSize = 0;
+        CityFixture.Builder builder = CityFixture.builder();
+        List.of(ORIGIN, HOST, SPARE).forEach(id -> builder.addSite(createSiteWithPolicy(id, 2, NO_CACHE)));
+        startCity(builder);
+        city.getNode(HOST, WORKER).getProcessModel().setStopNanos(Timing.fromMillis(3000));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setDurationMs(OLD_DURATION_MS), HOST), HOST);
+        awaitReady(TASK);
+        city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasCheckpointRequest));
+        assertThat(putTask(SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(SPARE))
+                        .getPreparing())
+                .isTrue();
+        city.partitionSites(SPARE);
+        city.advanceMillis(OLD_DURATION_MS);
     }
 
     /** The node dies after it has reported the completion, and before a voter has fetched the final state. */
