@@ -127,7 +127,7 @@ public final class SiteLeaseGrantor {
                                 : 0)
                 .addAllWitnesses(generation.getWitnessesList())
                 .addAllWitnessNonces(generation.getWitnessesList().stream()
-                        .map(witness -> peers.getPeer(witness).getGroupNonce())
+                        .map(witness -> Witness.getQuotableNonce(peers.getPeer(witness)))
                         .toList())
                 .setWitnessVersion(generation.getWitnessVersion())
                 .build();

@@ -3,7 +3,9 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
+import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
@@ -121,6 +123,40 @@ class WitnessRepairTest extends AbstractRepairTest {
 
         assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
         assertExecutionsInTurn(HOST);
+    }
+
+    @Test
+    void upgradedWitnessRenewsTheLeaseOfAnOriginThatIsDown() {
+        stopOriginBesideAnOldWitness();
+
+        city.upgradeSite(WITNESS);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
+        assertExecutionsInTurn(HOST);
+    }
+
+    /** It may have lost a revocation. */
+    @Test
+    void upgradedWitnessStopsRenewingThatLeaseOnceItIsRestored() throws IOException {
+        stopOriginBesideAnOldWitness();
+        city.upgradeSite(WITNESS);
+        backUpSite(WITNESS);
+
+        restoreSite(WITNESS);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listRunningSites(TASK)).isEmpty();
+    }
+
+    private void stopOriginBesideAnOldWitness() {
+        city = CityFixture.builder()
+                .addSites(ORIGIN, HOST)
+                .addSite(WITNESS, 3, 0)
+                .limitLedgerFormat(WITNESS, Formats.RELEASE_0_4)
+                .startCity();
+        submitToHost();
+        stopSite(ORIGIN);
     }
 
     @Test

@@ -47,8 +47,11 @@ public final class CityFixture {
     private final List<FrameCapture> captures = new ArrayList<>();
     private int requestCount;
 
+    private final Map<String, Integer> ledgerFormatsBySite;
+
     private CityFixture(SimulatedCity city, Map<String, Integer> ledgerFormatsBySite) {
         this.city = city;
+        this.ledgerFormatsBySite = ledgerFormatsBySite;
         city.getNetwork().setFilter(transmission -> {
             Integer format = ledgerFormatsBySite.get(transmission.sender().site());
             if (format != null && transmission.frame().hasReplication()) {
@@ -261,6 +264,11 @@ public final class CityFixture {
                 }
             }
         });
+    }
+
+    /** Ends {@link Builder#limitLedgerFormat}, as the last step of a rolling upgrade does. */
+    public void upgradeSite(String site) {
+        ledgerFormatsBySite.remove(site);
     }
 
     /** Cuts the sites off from all others. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,31 @@ class LaterFormatTest {
         site.runUntil(5000, site::hasAllVoters);
 
         assertThat(site.awaitLeader().log.getCommonFormatVersion()).isEqualTo(2);
+    }
+
+    /** A later format would exclude every standby from the new group. */
+    @Test
+    void forcedRecoveryByTheOnlyUpgradedNodeKeepsTheFormatOfTheStandbys() {
+        site = new SimulatedSite(1, 5, 16);
+        site.formatVersions.put(0, 2);
+        site.restartNode(0);
+        site.runUntil(5000, site::hasAllVoters);
+        site.commitEntries(1, 0);
+        SimulatedNode survivor = site.nodes.getFirst();
+        assertThat(survivor.log.isVoter()).isTrue();
+        survivor.log.getVoters().stream()
+                .filter(index -> index != 0)
+                .forEach(index -> site.nodes.get(index).crash());
+        site.runFor(2000);
+
+        survivor.log.forceRecovery(_ -> {});
+
+        AtomicInteger maxVersion = new AtomicInteger();
+        site.runUntil(10_000, () -> {
+            maxVersion.accumulateAndGet(survivor.log.getCommonFormatVersion(), Math::max);
+            return survivor.log.getFailureTolerance() == 1;
+        });
+        assertThat(maxVersion).hasValue(1);
     }
 
     /** The leader does not add it again, with or without a snapshot after the entry. */
