@@ -42,3 +42,8 @@ A kill closes the connection, which the client already noticed at once. After a 
 second negotiation, with 42 processes on 8 cores. We did not break that down.
 
 Repeating up to four open requests at once, in place of the read, changed no simulated figure and was dropped.
+
+## A pause under 4,000 submissions a second
+
+One earlier run over HTTP/1.1 had 34 of 48,000 calls late by up to 142 ms, when the client tried the paused leader again. Over HTTP/2, which the client now prefers, it did not recur:
+with 18 processes on 4 cores and a pause of 9 s, the longest of 48,000 waits was 1,272 ms, and no outcome was `unknown` (one run, in which 42,099 calls were refused as `overloaded`). HTTP/1.1 has no ping, and was not run again.
