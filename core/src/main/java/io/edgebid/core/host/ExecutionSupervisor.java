@@ -345,6 +345,10 @@ public final class ExecutionSupervisor {
         return reservation.getExecutionId() == 0 || restarts.reassignOnMachine(reservation.toBuilder());
     }
 
+    void requestDecision(Reservation reservation) {
+        reporter.requestDecision(reservation);
+    }
+
     void suspend(Reservation reservation) {
         if (reporter.isConfined(reservation)) {
             reportStatus(reservation);

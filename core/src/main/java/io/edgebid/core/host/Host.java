@@ -154,9 +154,12 @@ public final class Host {
             // The confirm has not arrived, and must find nothing if it still does.
             release(origin, suspend.getAttempt(), true);
         } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                && suspend.getEpoch() == reservation.getEpoch()
-                && (!suspend.getRefusable() || supervisor.isStopReversible(reservation))) {
-            supervisor.suspend(reservation);
+                && suspend.getEpoch() == reservation.getEpoch()) {
+            if (suspend.getRefusable() && !supervisor.isStopReversible(reservation)) {
+                supervisor.requestDecision(reservation);
+            } else {
+                supervisor.suspend(reservation);
+            }
         } else if (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 && suspend.getEpoch() > reservation.getEpoch()) {
             // Likewise for a confirm that would resume it.

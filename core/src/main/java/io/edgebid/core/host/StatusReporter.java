@@ -90,6 +90,13 @@ final class StatusReporter {
         return "machine %d of site %s is silent or shutting down".formatted(machine, context.getSiteId());
     }
 
+    /** Answers a refusable suspend of a task that keeps running, since it could not restart on its machine. */
+    void requestDecision(Reservation reservation) {
+        sendStatus(
+                reservation.getOrigin(),
+                describe(reservation).setDecisionRequired(true).build());
+    }
+
     /** Answers a request for a checkpoint with the reservation's. */
     void reportCheckpoint(Reservation reservation, long requestId) {
         PlacementStatus.Builder status = describe(reservation).setCheckpointRequestId(requestId);

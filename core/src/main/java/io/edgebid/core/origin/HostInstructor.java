@@ -83,8 +83,9 @@ final class HostInstructor {
             }
         } else {
             // A revoked host that comes back can hand its tasks over without the wait, or the witnesses.
-            context.send(
-                    host, Placements.createSuspend(task, task.getPreparation().hasRequest()));
+            boolean refusable =
+                    task.getPreparation().hasRequest() && !Preparations.isIrrevocable(task.getPreparation());
+            context.send(host, Placements.createSuspend(task, refusable));
             if (MoveState.of(task) instanceof MoveState.CuttingOver(Placement winner) && !winner.getCommitted()) {
                 sendPrepare(task, winner, Prepare.newBuilder());
             }

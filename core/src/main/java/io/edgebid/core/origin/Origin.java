@@ -520,8 +520,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** The host has released the task, or its hold expired before the confirm arrived. */
     private void handleGone(TaskRecord task) {
         TaskRecord.Builder changed = task.toBuilder();
-        if (task.getRequest().getSubmission()) {
-            // Reads and events have shown the task, so it is no longer refused.
+        if (task.getRequest().getSubmission() || Preparations.isIrrevocable(task.getRequest(), task.getPlacement())) {
+            // Reads and events have shown the task, or it cannot return to its source, so it is no longer refused.
             writer.answerPlaced(changed, Start.FAULT);
         } else if (task.hasRequest()) {
             writer.refuseDecided(

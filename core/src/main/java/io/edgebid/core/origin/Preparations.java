@@ -7,6 +7,7 @@ import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.proto.CutoverDeadline;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementStatus;
@@ -59,6 +60,33 @@ final class Preparations {
     void commitWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request, boolean early) {
         hosts.instructHost(writer.saveTask(
                 task.toBuilder().setPreparation(openPreparation(winner, request).setEarly(early))));
+    }
+
+    /** Notes that the source stops the task only for a request that will not be refused. */
+    void markStopIrreversible(TaskRecord task) {
+        Preparation preparation = task.getPreparation();
+        if (preparation.hasRequest()
+                && !preparation.getRequest().getStopIrreversible()
+                && preparation.getWinner().getCause() != MoveCause.MOVE_CAUSE_UPDATE) {
+            TaskRecord.Builder marked = task.toBuilder();
+            marked.getPreparationBuilder().getRequestBuilder().setStopIrreversible(true);
+            suspendIfIrrevocable(writer.saveTask(marked));
+        }
+    }
+
+    /** Returns whether the open request can only be answered as placed, unless its task ends. */
+    static boolean isIrrevocable(OpenRequest request, Placement winner) {
+        return request.getStopIrreversible() && winner.getCommitted();
+    }
+
+    static boolean isIrrevocable(Preparation preparation) {
+        return isIrrevocable(preparation.getRequest(), preparation.getWinner());
+    }
+
+    private void suspendIfIrrevocable(TaskRecord task) {
+        if (isIrrevocable(task.getPreparation())) {
+            hosts.instructHost(task);
+        }
     }
 
     /** Returns whether the origin, the source and the winner all understand a preparation during which the source runs. */
@@ -133,8 +161,8 @@ final class Preparations {
                 } else if (!winner.getCommitted()) {
                     TaskRecord.Builder committed = task.toBuilder();
                     committed.getPreparationBuilder().getWinnerBuilder().setCommitted(true);
-                    writer.saveTask(
-                            task.getPreparation().getEarly() ? committed : answerPlaced(committed, Start.PREPARING));
+                    suspendIfIrrevocable(writer.saveTask(
+                            task.getPreparation().getEarly() ? committed : answerPlaced(committed, Start.PREPARING)));
                 }
             }
             case PLACEMENT_PHASE_GONE, PLACEMENT_PHASE_RETURNED, PLACEMENT_PHASE_COMPLETED ->
@@ -197,7 +225,9 @@ final class Preparations {
             hosts.sendRelease(task.getSpec().getId(), preparation.getWinner());
         }
         events.recordAbort(task.getSpec(), preparation.getWinner(), cause.detail());
-        if (preparation.hasRequest()) {
+        if (isIrrevocable(preparation) && !cause.equals(AbortCause.TASK_ENDED)) {
+            answerPlaced(task, Start.PREPARING);
+        } else if (preparation.hasRequest()) {
             writer.refuseDecided(task, preparation.getRequest(), preparation.getWinner(), cause.reason());
         }
         return TaskWriter.markFault(task).clearPreparation();

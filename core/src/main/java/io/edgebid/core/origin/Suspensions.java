@@ -1,5 +1,7 @@
 package io.edgebid.core.origin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
@@ -248,6 +250,10 @@ final class Suspensions {
 
     /** Returns whether the status completed a move. */
     boolean handleSuspension(String site, PlacementStatus status) {
+        if (status.getDecisionRequired()) {
+            decideBeforeStop(site, status);
+            return false;
+        }
         Move move = moves.findMove(status.getAttempt().getTaskId());
         if (move == null
                 || !(move.getState() instanceof Suspending(Placement winner, long _))
@@ -266,6 +272,25 @@ final class Suspensions {
         }
         place(move, suspended, winner);
         return true;
+    }
+
+    /** An update is left to its timer, which answers it before the stop. */
+    private void decideBeforeStop(String site, PlacementStatus status) {
+        TaskTable tasks = context.getLedger().getTasks();
+        String taskId = status.getAttempt().getTaskId();
+        TaskRecord task = tasks.findById(taskId);
+        if (task == null
+                || !context.getLedger().hasFormat(Formats.RELEASE_0_5)
+                || !Placements.matches(task.getPlacement(), site, status.getAttempt())
+                || status.getEpoch() != task.getEpoch()
+                || Placements.isOwedNewSpec(task)) {
+            return;
+        }
+        Move move = moves.findMove(taskId);
+        if (move != null && !move.isUpdate()) {
+            var _ = tryCommitWinner(move, /* early= */ true);
+        }
+        origin.getPreparations().markStopIrreversible(requireNonNull(tasks.findById(taskId)));
     }
 
     /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */

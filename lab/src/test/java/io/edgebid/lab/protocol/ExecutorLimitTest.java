@@ -6,9 +6,12 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
@@ -17,8 +20,11 @@ import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.lab.simulation.Transmission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site admits and restarts only what its executors can start. */
 class ExecutorLimitTest extends AbstractProtocolTest {
@@ -128,12 +134,49 @@ class ExecutorLimitTest extends AbstractProtocolTest {
     }
 
     @Test
-    void taskThatCouldNotRestartIsOffloadedOnceThatIsAnswered() {
+    void taskThatCouldNotRestartHasStartedAtItsWinnerWhenItsOffloadIsAnswered() {
         startTasksOnWithdrawnSlots();
 
-        awaitMove(city.offloadTask(ORIGIN, TASK + "-0"), SPARE);
+        assertPlaced(city.offloadTask(ORIGIN, TASK + "-0"), SPARE);
 
         assertExecutionSites(TASK + "-0", HOST, SPARE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offloadIsNotRefusedOnceItHasStoppedATaskThatCouldNotRestart(boolean afterHandover) {
+        startTasksOnWithdrawnSlots();
+        var commits = city.recordFrames(CityFixture.isFrom(SPARE)
+                .and(CityFixture.hasMessage(
+                        message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED)));
+        var confirms = city.interceptFrames(CityFixture.hasMessage(SiteMessage::hasConfirm));
+        var offload = city.startOffload(ORIGIN, TASK + "-0");
+        (afterHandover
+                        ? confirms
+                        : city.recordFrames(CityFixture.hasMessage(message ->
+                                message.hasSuspend() && !message.getSuspend().getRefusable())))
+                .awaitFrame();
+        assertThat(offload).isNotDone();
+
+        deliverAsGone(commits.awaitFrame());
+        confirms.stopCapture();
+
+        assertThat(city.awaitAnswer(offload))
+                .extracting(Answer::getOutcome, Answer::getStarted)
+                .containsExactly(Outcome.OUTCOME_PLACED, false);
+        city.advanceMillis(15_000);
+        assertRunningAt(TASK + "-0", SPARE);
+    }
+
+    /** Makes the sender of a status say that it no longer has the reservation. */
+    private void deliverAsGone(Transmission status) {
+        Frame.Builder frame = status.frame().toBuilder();
+        frame.getEnvelopeBuilder().getMessagesBuilderList().stream()
+                .filter(SiteMessage.Builder::hasStatus)
+                .forEach(message -> message.getStatusBuilder().setPhase(PlacementPhase.PLACEMENT_PHASE_GONE));
+        city.getSimulation()
+                .getNetwork()
+                .deliverFrame(new Transmission(status.sender(), status.receiver(), frame.build()));
     }
 
     private void startTasksOnWithdrawnSlots() {
