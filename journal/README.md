@@ -97,8 +97,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [An absent origin kept a bidder full and idle](bug-absent-origin-keeps-capacity.md)
 - [Two alerts could miss their violation](bug-alerts-miss-violations.md)
 - [An undecodable id addressed another task](bug-altered-task-ids.md)
+- [An answer can name a site at which the task never starts](bug-answer-names-a-lost-winner.md)
 - [Answers that did not match what happened](bug-answers-differ-from-requests.md)
 - [`apply` retried with new keys, and a silent site delayed all others](bug-apply-retries.md)
+- [An authority file that is a named pipe blocked the client](bug-authority-pipe-blocks-client.md)
 - [The backup of a slow voter lacked the large states](bug-backup-lacks-large-states.md)
 - [Bounds that overload and overlapping faults still break](bug-bounds-under-overload.md)
 - [Buffered requests looked new after a pause](bug-buffered-requests-look-new.md)
@@ -110,6 +112,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The chat gateway ignored a client that had closed its sending direction](bug-chat-gateway-half-close.md)
 - [A chat message with a camera's id failed that camera](bug-chat-message-fails-camera.md)
 - [The chat example lost the tokens of split characters](bug-chat-multibyte-tokens.md)
+- [The Java client's request arrived after its call had failed](bug-client-sends-after-failure.md)
+- [A busy task's own port was taken for a proxy's](bug-closed-descriptor-hides-port.md)
 - [A task with a closed port stayed `ready`](bug-closed-port-stays-ready.md)
 - [A completed version started again at the winner of a drain](bug-completed-version-starts-at-winner.md)
 - [After a restore, a forgotten completion ended a new version](bug-completion-after-restore-ends-update.md)
@@ -117,12 +121,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The completion of an old version ended an acknowledged update](bug-completion-ends-updated-task.md)
 - [One copied voter directory ran the site's tasks twice](bug-copied-voter-directory.md)
 - [A task was cut over to a site beyond its latency limit](bug-cutover-beyond-latency-limit.md)
+- [The dashboard miscounted retried and replaced moves](bug-dashboard-miscounts-retries.md)
 - [The dashboard and the report showed stale or wrong figures as current](bug-dashboard-stale-labels.md)
 - [A site that resumed from a pause reported a dead execution as ready](bug-dead-execution-ready-after-pause.md)
 - [One dead voter and one restart kept a site down](bug-dead-voter-and-restart.md)
 - [A healthy host stayed revoked while its witness was down](bug-dead-witness-keeps-host-revoked.md)
 - [A decline for weights kept a negotiation open](bug-decline-for-weights-repeats.md)
 - [A request that the network delayed within a site was executed at any age](bug-delayed-requests.md)
+- [A drain was done while tasks that had been in their restart backoff were loading](bug-drain-done-after-backoff.md)
 - [A drain was done while tasks that had failed were still loading](bug-drain-done-after-failure.md)
 - [A drain was done while its task loaded, and its command gave up during a load](bug-drain-done-while-loading.md)
 - [A drain with a long answer could be executed twice](bug-drain-repeated-after-failover.md)
@@ -141,19 +147,26 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A far host's large states fell behind at 2% of its rate](bug-far-host-states-fall-behind.md)
 - [A restart with a fast wall clock made a later restore lower the tokens](bug-fast-clock-at-restart.md)
 - [A new site does not start while one standby is missing](bug-first-start-needs-every-machine.md)
+- [After `site recover`, a forgotten task took its model server with it](bug-forgotten-task-kills-server.md)
 - [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
 - [Freed room started a broken version in place of the working one](bug-freed-room-starts-broken-update.md)
 - [The examples' gateway ignored a reported endpoint](bug-gateway-reported-endpoint.md)
+- [A late retry got 0.4 s more](bug-gateway-shortens-age.md)
 - [`status --guests` failed on long ids](bug-guest-cursor-length.md)
 - [A guest lost the state of a planned stop without an error](bug-guest-loses-final-state-silently.md)
 - [A leader without some of its links kept leading](bug-half-connected-leader.md)
+- [Each accepted peer connection leaked its handshake's buffers](bug-handshake-buffer-leak.md)
 - [Idle model servers blocked admissions through their ports](bug-idle-servers-hold-ports.md)
 - [Routes ignored a query or body that they do not take](bug-ignored-query-and-body.md)
 - [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
+- [A loss that the origin could know of showed no error](bug-known-loss-shown-late.md)
+- [Past saturation, only the Java client's answers are in time](bug-late-answers-past-saturation.md)
 - [A node that started late after a restart of its site lost its saved states](bug-late-node-after-site-restart.md)
+- [Processes started 6 to 13 s late on several nodes at once](bug-late-process-starts.md)
 - [A task at its origin kept the error of a late state](bug-late-state-error-never-clears.md)
 - [Late states were dropped, preferred or lost in silence](bug-late-states-misjudged.md)
 - [A later `edgebid:ready ENDPOINT` was ignored](bug-later-endpoint-ignored.md)
+- [A later `PUT` dropped an acknowledged recall or offload](bug-later-put-drops-recall.md)
 - [The end of guests' lease killed their host's own tasks](bug-lease-end-during-launch-kills-all-tasks.md)
 - [The end of many guests' lease made the watchdog kill all tasks](bug-lease-end-kills-own-tasks.md)
 - [The checkers accepted completions that never happened](bug-loose-completion-checks.md)
@@ -165,10 +178,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A unit, a `--site` and a number in a `PUT` were ignored](bug-misread-arguments.md)
 - [Model servers used more than their machine's memory](bug-model-servers-exceed-memory.md)
 - [A move ended at another site after a short cut, or stopped its task for a lost winner](bug-move-ends-elsewhere-after-short-cut.md)
+- [A new leader restarted a pending task just before its state arrived](bug-new-leader-restarts-before-state.md)
 - [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
 - [A leader with an old directory took an added machine for stopped](bug-outdated-leader-retires-machine.md)
 - [An acknowledged update never got its turn](bug-owed-update-never-started.md)
 - [Unplaceable tasks starved recoveries and drains](bug-pending-tasks-starve-moves.md)
+- [A `PUT` that named the task's own site lost a state over 1 MiB](bug-pinned-update-moves-oversized-state.md)
 - [A pipeline dropped a late final checkpoint](bug-pipeline-drops-final-checkpoint.md)
 - [Policies ignored the weights of model servers](bug-policies-ignore-weights.md)
 - [A winner was never prepared if the state changed faster than it travelled](bug-preparation-chases-state.md)
@@ -176,8 +191,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A probe could pass against another task](bug-probe-of-foreign-port.md)
 - [`apply --prune` cancelled tasks for an invalid file](bug-prune-before-validation.md)
 - [A recovered site with a voter of release 0.4.0 dropped its guests at each failover](bug-reconciled-at-each-failover.md)
+- [A forced recovery during an upgrade left the site without a leader](bug-recovery-during-upgrade.md)
 - [`site recover` destroyed a remote task's state of over 1 MiB](bug-recovery-loses-oversized-state.md)
 - [A request was refused as `no_capacity` beside room, or as `site_unreachable` for a removed site](bug-refusal-beside-room.md)
+- [A second node's refusal could hide a recovery](bug-refusal-hides-recovery.md)
 - [A refused offload could move its task](bug-refused-offload-moves-task.md)
 - [A 4xx for a request that took effect](bug-rejection-hides-success.md)
 - [A relinked `secret_directory` stayed readable](bug-relinked-secret-directory.md)
@@ -186,10 +203,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After `site remove`, origin and host disagreed on the witnesses](bug-removed-witness.md)
 - [A replaced `secret_directory` in a shared path is readable for 1 s](bug-replaced-secret-directory.md)
 - [A task that moved to a reported endpoint was never ready again](bug-reported-endpoint-not-ready.md)
+- [A rerun went on after its late completion, while an update was owed](bug-rerun-outlives-late-completion.md)
 - [A returning origin restarts tasks before their states have come from a witness](bug-restart-before-relayed-state.md)
 - [Each restart of a whole site counted as a failed move](bug-restart-counts-as-failed-move.md)
 - [A node that restarted during a change of `peer_port` reached nobody](bug-restart-during-port-change.md)
 - [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
+- [A restored origin did not know the site that ran its task](bug-restore-with-old-directory.md)
 - [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
 - [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
 - [An outdated leader took a reused machine index for removed](bug-reused-machine-index.md)
@@ -200,13 +219,16 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A crash of the leader's machine reset a task's running time](bug-running-time-reset.md)
 - [A busy host's crash lost up to 40 s of state](bug-sampled-states.md)
 - [A second start hid a rollback](bug-second-start-hides-rollback.md)
+- [An upgrade after a downgrade was taken for a rollback](bug-second-upgrade-reconciles.md)
 - [Every offload was refused after `Edgebid-Sent-Ms` wrapped](bug-sent-time-wrap.md)
 - [A cut of just under 2 s stopped tasks on a long link](bug-short-cut-on-long-link.md)
+- [Short tasks hid the alert for a pending one](bug-short-tasks-hide-pending-alert.md)
 - [`city init` accepted removals that cost a site its quorum](bug-shrunk-site.md)
 - [A host that shut down did not wait for the witness of a silent origin](bug-shutdown-ignores-witness.md)
+- [A slow cancel looked like a duplicate](bug-slow-cancel-raises-duplicate-alert.md)
 - [With one slow disk, a restarted site never elected a leader](bug-slow-disk-blocks-recovery.md)
 - [One stalled or slow disk stopped checkpoints, moves and restarts](bug-slow-disk-stops-checkpoints.md)
-- [Open: a slow restart of a whole site makes its holds overdue](bug-slow-restart-holds.md)
+- [A slow restart of a whole site made its holds overdue](bug-slow-restart-holds.md)
 - [A failover within a slow site stopped healthy guests](bug-slow-site-failover-stops-guests.md)
 - [A restart kept an ended task's id in use](bug-snapshot-extends-retention.md)
 - [A TLS client that half-closed could lose its answer](bug-split-close-notify.md)
@@ -224,7 +246,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A burst of tasks starved its node, which lost their leases](bug-tasks-starve-their-node.md)
 - ["Until any third machine runs" was false](bug-third-machine.md)
 - [The client never tried a fourth node](bug-three-silent-nodes.md)
-- [A TLS client's close makes its expired request look new](bug-tls-close-renews-request.md)
+- [A TLS client's close made its expired request look new](bug-tls-close-renews-request.md)
+- [A voter with a slow disk counted as fault tolerance](bug-tolerance-counts-slow-disk.md)
 - [Nothing limited unauthenticated TLS handshakes](bug-unlimited-handshakes.md)
 - [A site that started on rolled-back or empty disks ran tasks twice](bug-unmarked-rollback.md)
 - [A restarted origin refused its first requests beside a healthy site](bug-unmeasured-candidates.md)
@@ -239,3 +262,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The uplink's overcommit ratio ignored a reload](bug-uplink-ratio-ignores-reload.md)
 - [Urgent requests were refused while less urgent ones were placed](bug-urgent-requests-refused.md)
 - [Two checks rejected input that 0.4.0 had accepted](bug-valid-input-rejected.md)
+- [The checkers excused more than release 0.4.0's](bug-wide-completion-exceptions.md)
+- [A final state was lost with the one witness that had it](bug-witness-holds-only-final-state.md)
+- [The upgrade of a witness stopped the tasks of an origin that was down](bug-witness-upgrade-ends-leases.md)
