@@ -1,12 +1,12 @@
-# The upgrade of a witness stopped the tasks of an origin that was down
+# The upgrade of a witness stops the tasks of an origin that is down (open)
 
 Found by a model that tested the operator's tools from outside.
 
-An origin quoted the nonce 0 for a witness of release 0.4.0. Once upgraded, that witness drew a nonce, and took the quote for one from before a restart. The lease ended, and the tasks ran nowhere until their origin returned.
+An origin quotes the nonce 0 for a witness of release 0.4.0. Once upgraded, that witness draws a nonce, and takes the quote for one from before a restart. The lease ends, and the tasks run nowhere until their origin returns. Nothing runs twice.
 
-The value 0 also means that the origin has not heard the witness, which must be refused. So the origin now quotes the old format's number, which is no nonce. The witness accepts it unless it knows of a loss, as it did before its upgrade.
-Accepting 0 in the group whose format rose was not built: an emptied site looks the same.
+A fix was built and undone. The origin quoted the old format's number, which the witness accepted unless it knew of a loss. A model that reviewed it suspected a second owner, and the simulator confirmed that: a witness that returned on the new release with empty or rolled-back disks renewed a lease that it had revoked.
+`WitnessRepairTest.witnessThatLostItsDisksInAnUpgradeRenewsNoLeaseThatItHadRevoked` fails with that fix, for both kinds of disk.
 
-`WitnessRepairTest.upgradedWitnessRenewsTheLeaseOfAnOriginThatIsDown` shows it.
+Accepting 0 in the group whose format rose has the same flaw. A ledger of the old format does not record whether its group ran through the upgrade or started from old disks after it. A safe fix needs that evidence from the voters' processes, and was not built.
 
-The cost: until the origin's next grant, that witness keeps the limit of release 0.4.0, and does not notice an unreported rollback of its own disks.
+`WitnessRepairTest.upgradedWitnessRenewsTheLeaseOfAnOriginThatIsDown` shows the bug, and is expected to fail.

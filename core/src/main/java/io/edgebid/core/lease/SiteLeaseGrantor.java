@@ -127,7 +127,7 @@ public final class SiteLeaseGrantor {
                                 : 0)
                 .addAllWitnesses(generation.getWitnessesList())
                 .addAllWitnessNonces(generation.getWitnessesList().stream()
-                        .map(witness -> Witness.getQuotableNonce(peers.getPeer(witness)))
+                        .map(witness -> peers.getPeer(witness).getGroupNonce())
                         .toList())
                 .setWitnessVersion(generation.getWitnessVersion())
                 .build();

@@ -2,7 +2,6 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.LeaseGrant;
@@ -50,23 +49,9 @@ public final class Witness {
                         .setLeaseGrant(LeaseGrant.newBuilder().setLease(lease).setStart(host.getLatestTime())));
     }
 
-    /**
-     * Returns 0 for a witness that has not been heard. For one whose ledger format has no nonce, it returns that format, which no
-     * nonce equals since those are odd. The host can still quote it after the witness's upgrade.
-     */
-    static long getQuotableNonce(Peer witness) {
-        return witness.getReceiptNanos() != Timing.NEVER && !witness.hasFormat(Formats.RELEASE_0_5)
-                ? Formats.RELEASE_0_4
-                : witness.getGroupNonce();
-    }
-
     /** While one of the three sites has a ledger format before 5 there is no nonce, and only a known loss counts. */
     private boolean mayHaveLostRevocation(LeaseRequest request) {
         Ledger ledger = context.getLedger();
-        if (request.getWitnessNonce() == Formats.RELEASE_0_4) {
-            // The detection of a rollback sets a minimum term.
-            return ledger.getHistoryId() != 0 || (ledger.getGroupNonce() != 0 && ledger.getMinimumTerm() != 0);
-        }
         return (request.hasWitnessNonce() && request.getWitnessNonce() != ledger.getGroupNonce())
                 || (request.getWitnessNonce() == 0 && ledger.getHistoryId() != 0);
     }
