@@ -51,7 +51,7 @@ public final class StatusRelay {
     }
 
     public void handleMessage(String sender, RelayedStatus relayed) {
-        if (!hasKnownSites(relayed)) {
+        if (!hasKnownOrigin(relayed)) {
             return;
         }
         if (context.isLocal(relayed.getHost())) {
@@ -80,7 +80,7 @@ public final class StatusRelay {
             return;
         }
         resendNanos = context.getNowNanos();
-        table.removeStatuses(relayed -> !hasKnownSites(relayed) || isOldRelease(relayed.getOrigin()));
+        table.removeStatuses(relayed -> !hasKnownOrigin(relayed) || isOldRelease(relayed.getOrigin()));
         for (Collection<RelayedStatus> statuses : table.listByOrigin()) {
             statuses.stream()
                     .limit(isHeard(statuses.iterator().next().getOrigin()) ? statuses.size() : 1)
@@ -93,6 +93,11 @@ public final class StatusRelay {
         table.streamStatuses()
                 .filter(relayed -> relayed.getOrigin().equals(site))
                 .forEach(this::forwardStatus);
+    }
+
+    /** Drops what is kept for an origin that an operator has declared permanently stopped. */
+    public void removeOrigin(String site) {
+        table.removeStatuses(relayed -> relayed.getOrigin().equals(site));
     }
 
     /** Returns the request without the blobs that this site keeps as a witness. */
@@ -110,9 +115,9 @@ public final class StatusRelay {
         table.dropBlob(blob);
     }
 
-    private boolean hasKnownSites(RelayedStatus relayed) {
-        return context.getDirectory().containsSite(relayed.getHost())
-                && context.getDirectory().containsSite(relayed.getOrigin());
+    /** The results of a host that has left the city still count. */
+    private boolean hasKnownOrigin(RelayedStatus relayed) {
+        return context.getDirectory().containsSite(relayed.getOrigin());
     }
 
     /** A status is kept only with a blob that this site has, since the host may be lost before it has delivered another. */

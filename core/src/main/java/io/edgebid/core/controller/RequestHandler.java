@@ -356,6 +356,7 @@ final class RequestHandler {
         }
         components.grantor.removeSite(siteId, components.origin);
         components.host.removeSite(siteId);
+        components.statusRelay.removeOrigin(siteId);
         return views.describeSite();
     }
 

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Prepare;
 import io.edgebid.core.proto.Release;
@@ -16,6 +17,7 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Suspend;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The host's side of the handover. The origin's own tasks take the same path, without a site lease. */
 public final class Host {
@@ -49,10 +51,13 @@ public final class Host {
 
     /** Returns whether another origin that is reachable has yet to take the result of a task that has stopped here. */
     public boolean isHandingOver(Predicate<String> isReachable) {
-        return reservations.listHostedOrigins().stream()
-                .filter(origin -> !context.isLocal(origin) && isReachable.test(origin))
-                .flatMap(origin -> reservations.listHosted(origin).stream())
-                .anyMatch(StateSender::hasStopped);
+        Stream<String> stoppedOrigins = reservations.listHostedOrigins().stream()
+                .filter(origin -> reservations.listHosted(origin).stream().anyMatch(StateSender::hasStopped));
+        Stream<String> lateOrigins =
+                context.getLedger().listLateResults().stream().map(LateResult::getOrigin);
+        return Stream.concat(stoppedOrigins, lateOrigins)
+                .distinct()
+                .anyMatch(origin -> !context.isLocal(origin) && isReachable.test(origin));
     }
 
     /** The capacity then stays committed, and is listed in each lease renewal, until the origin confirms or releases it. */

@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
@@ -46,6 +47,7 @@ public final class StateSender {
 
     private final LeaderContext context;
     private final PeerTable peers;
+    private final SiteLeaseHolder siteLeases;
     private final Set<String> rotatingOrigins = new HashSet<>();
 
     /** For each last state of a silent origin's task, the witnesses that have committed it. */
@@ -54,14 +56,18 @@ public final class StateSender {
     /** For a silent origin, the witness whose turn it is to fetch the last states. */
     private final Map<String, String> nextWitnessesByOrigin = new HashMap<>();
 
+    /** For a witness that lacks a last state, when its turn began or it last committed one. */
+    private final Map<Route, Long> progressNanosByRoute = new HashMap<>();
+
     /** When a witness last said that it hears an origin, if that is recent. */
     private final Map<Route, Long> contactNanosByRoute = new HashMap<>();
 
     private long tickCount;
 
-    StateSender(LeaderContext context, PeerTable peers) {
+    StateSender(LeaderContext context, PeerTable peers, SiteLeaseHolder siteLeases) {
         this.context = context;
         this.peers = peers;
+        this.siteLeases = siteLeases;
     }
 
     /** Returns whether the origin gets its states from {@link #tick} instead of with each renewal. */
@@ -90,9 +96,8 @@ public final class StateSender {
             }
             if (silent
                     && tickCount % TICKS_PER_RENEWAL == 0
-                    && listWitnesses(origin).size() > 1
-                    && hosted.stream()
-                            .anyMatch(reservation -> reservation.getCheckpoint().hasBlob())) {
+                    && listWitnesses(origin).size() > 1) {
+                // Even without a blob here, since a task may report its only state as its lease ends.
                 sendToWitnesses(
                         listWitnesses(origin), RelayedStatus.newBuilder().setOrigin(origin));
             }
@@ -111,10 +116,17 @@ public final class StateSender {
     }
 
     /** Also gives the status to the witnesses, if its origin does not reply. A completion goes to all at once. */
-    void relayIfSilent(String origin, PlacementStatus status) {
-        if (status.getEpoch() == 0 || !isSilent(origin)) {
+    void relayIfSilent(String origin, PlacementStatus reported) {
+        if (reported.getEpoch() == 0 || !isSilent(origin)) {
             return;
         }
+        Reservation reservation = context.getLedger().getReservations().findByAttempt(origin, reported.getAttempt());
+        // The phase of a relayed status changes no placement. It only marks the state as a last one.
+        PlacementStatus status = reservation != null && isAwaitingLease(reservation)
+                ? reported.toBuilder()
+                        .setPhase(PlacementPhase.PLACEMENT_PHASE_SUSPENDED)
+                        .build()
+                : reported;
         boolean completion = status.getCompleted() || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED;
         sendToWitnesses(
                 status.getCheckpoint().hasBlob() && !completion
@@ -134,8 +146,8 @@ public final class StateSender {
                 relayed.getOrigin(),
                 relayed.getStatus().getAttempt().getHoldId(),
                 relayed.getStatus().getEpoch()));
-        if (holders != null) {
-            holders.add(witness);
+        if (holders != null && holders.add(witness)) {
+            progressNanosByRoute.replace(new Route(relayed.getOrigin(), witness), context.getNowNanos());
         }
     }
 
@@ -153,13 +165,22 @@ public final class StateSender {
                         && reservation.getStartCount() > 0);
     }
 
+    /** Returns whether the reservation has the state of an execution that has ended, and lacks the lease for another. */
+    boolean isAwaitingLease(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && reservation.getExecutionId() == 0
+                && reservation.getStartCount() > 0
+                && Checkpoints.hasState(reservation.getCheckpoint())
+                && !SiteLeases.allowsStart(context, siteLeases, reservation);
+    }
+
     /** Takes the stops from the ledger, so that one counts before its first relay, and not after its release. */
     private void reviewStops() {
         ReservationTable reservations = context.getLedger().getReservations();
         Stream<Stop> reserved = reservations.listHostedOrigins().stream()
                 .filter(origin -> !context.isLocal(origin) && isSilent(origin))
                 .flatMap(origin -> reservations.listHosted(origin).stream())
-                .filter(StateSender::hasStopped)
+                .filter(reservation -> hasStopped(reservation) || isAwaitingLease(reservation))
                 .map(reservation -> new Stop(reservation.getOrigin(), reservation.getHoldId(), reservation.getEpoch()));
         Stream<Stop> late = context.getLedger().listLateResults().stream()
                 .filter(result -> !context.isLocal(result.getOrigin()) && isSilent(result.getOrigin()))
@@ -169,13 +190,22 @@ public final class StateSender {
         Stream.concat(reserved, late)
                 .forEach(stop -> holdersByStop.put(stop, previous.getOrDefault(stop, new HashSet<>())));
         nextWitnessesByOrigin.clear();
-        holdersByStop.keySet().stream()
-                .map(Stop::origin)
-                .distinct()
-                .forEach(origin -> listBlobWitnesses(origin, RELAY_SILENCE).stream()
-                        .filter(witness -> lacksStop(origin, witness))
-                        .findFirst()
-                        .ifPresent(witness -> nextWitnessesByOrigin.put(origin, witness)));
+        progressNanosByRoute.keySet().removeIf(route -> !lacksStop(route.origin(), route.witness()));
+        holdersByStop.keySet().stream().map(Stop::origin).distinct().forEach(this::chooseNextWitness);
+    }
+
+    /** A witness that commits nothing for {@link Timing#LINK_TIMEOUT} keeps its turn only if no later one lacks a state. */
+    private void chooseNextWitness(String origin) {
+        for (String witness : listBlobWitnesses(origin, RELAY_SILENCE)) {
+            if (lacksStop(origin, witness)) {
+                nextWitnessesByOrigin.put(origin, witness);
+                long progressNanos =
+                        progressNanosByRoute.computeIfAbsent(new Route(origin, witness), _ -> context.getNowNanos());
+                if (context.getAge(progressNanos) < Timing.LINK_TIMEOUT) {
+                    return;
+                }
+            }
+        }
     }
 
     private boolean lacksStop(String origin, String witness) {

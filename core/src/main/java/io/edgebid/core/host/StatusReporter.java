@@ -55,7 +55,7 @@ final class StatusReporter {
             RestartBackoff backoff,
             PeerTable peers) {
         this.peers = peers;
-        this.states = new StateSender(context, peers);
+        this.states = new StateSender(context, peers, siteLeases);
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -72,7 +72,10 @@ final class StatusReporter {
 
     void reportStatus(Reservation reservation) {
         if (!ReservationTable.isHold(reservation)) {
-            sendStatus(reservation.getOrigin(), describe(reservation).build());
+            // The origin restarts such a task within a second, which is too soon for the periodic report of its state.
+            PlacementStatus.Builder status =
+                    states.isAwaitingLease(reservation) ? describeWithState(reservation) : describe(reservation);
+            sendStatus(reservation.getOrigin(), status.build());
         }
     }
 

@@ -43,8 +43,12 @@ public final class StateFetches {
         if (fetchesByTaskId.values().stream().noneMatch(fetch -> fetch.host().equals(host))) {
             progressNanosByHost.put(host, context.getNowNanos());
         }
-        fetchesByTaskId.putLast(
-                status.getAttempt().getTaskId(), new Fetch(host, status.getCheckpoint(), context.getNowNanos()));
+        // Witnesses may offer different states, and only the arrival of the newest ends the wait.
+        Fetch open = fetchesByTaskId.get(status.getAttempt().getTaskId());
+        Checkpoint newest = open != null && Checkpoints.hasNewerLateState(open.checkpoint(), status.getCheckpoint())
+                ? open.checkpoint()
+                : status.getCheckpoint();
+        fetchesByTaskId.putLast(status.getAttempt().getTaskId(), new Fetch(host, newest, context.getNowNanos()));
         TaskRecord task =
                 context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
         if (task != null

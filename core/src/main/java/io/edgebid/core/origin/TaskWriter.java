@@ -2,6 +2,7 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.proto.Answer;
@@ -47,9 +48,15 @@ final class TaskWriter {
             builder.clearFallbackCheckpoint();
         }
         forwarding.update(builder);
-        TaskRecord task = builder.build();
         TaskRecord previous =
-                context.getLedger().getTasks().findById(task.getSpec().getId());
+                context.getLedger().getTasks().findById(builder.getSpec().getId());
+        if (previous != null
+                && builder.getVersionCompleted()
+                && previous.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {
+            // The last checkpoints of the rerun that is being stopped must not hide the loss of the completion's state.
+            builder.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
+        }
+        TaskRecord task = builder.build();
         if (previous != null && previous.getFirstEpoch() == task.getFirstEpoch()) {
             if (!previous.getSpec().equals(task.getSpec())
                     && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {

@@ -49,6 +49,8 @@ final class RunningExecution {
     private long answeredRequestId;
     /** The executor's reply to {@link #requestId}, until it is written. */
     private @Nullable ByteString requestedState;
+    /** The state when a lease ended the execution. A model server can still answer its stop with another. */
+    private @Nullable ByteString stateAtLeaseEnd;
     /** That of {@link #describeEnd}. */
     private @Nullable Checkpoint endCheckpoint;
     /** The progress that {@link #revision} stands for. */
@@ -95,6 +97,7 @@ final class RunningExecution {
             stopReason = StopReason.STOP_REASON_COMPLETED;
         } else if (stopReason == null) {
             stopReason = StopReason.STOP_REASON_LEASE_EXPIRED;
+            stateAtLeaseEnd = getProgress().state();
         } else {
             killedWhileStopping = !cancelled && !execution.getProgress().hasEnded();
         }
@@ -208,7 +211,8 @@ final class RunningExecution {
         } else {
             return null;
         }
-        if (!killed && (completed || stopReason != null)) {
+        boolean answeredStop = stateAtLeaseEnd != null && !stateAtLeaseEnd.equals(progress.state());
+        if (answeredStop || (!killed && (completed || stopReason != null))) {
             status.setCheckpoint(Checkpoints.markFinal(status.getCheckpoint()));
         }
         endCheckpoint = status.getCheckpoint();

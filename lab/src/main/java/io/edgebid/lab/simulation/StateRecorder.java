@@ -52,6 +52,7 @@ public final class StateRecorder {
         private final long startNanos = city.getEvents().getNowNanos();
         private long lastWorkNanos = startNanos;
         private boolean stopped;
+        private boolean killed;
 
         private RecordedExecution(NodeId node, Assignment assignment, Execution execution) {
             this.node = node;
@@ -93,6 +94,11 @@ public final class StateRecorder {
             return stopped;
         }
 
+        /** Already true when the size of its last state is chosen. */
+        public boolean wasKilled() {
+            return killed;
+        }
+
         @Override
         public void advance(long nowNanos, long expiryNanos) {
             execution.advance(nowNanos, expiryNanos);
@@ -126,6 +132,7 @@ public final class StateRecorder {
 
         @Override
         public void kill() {
+            killed = true;
             execution.kill();
             recordState();
         }

@@ -12,6 +12,7 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.simulation.CityFixture;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An update after a restore is safe from the executions that the restore has forgotten. */
 class RestoredUpdateTest extends AbstractRepairTest {
@@ -41,6 +42,33 @@ class RestoredUpdateTest extends AbstractRepairTest {
 
         assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TaskState.TASK_STATE_RUNNING);
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a completion does not say which of the tasks with its id has completed",
+            withExceptions = AssertionError.class)
+    void lateCompletionOfAForgottenTaskDoesNotEndTheRestoredTaskWithItsId() throws IOException {
+        startCity(WITNESS);
+        city.submitTask(ORIGIN, createTask(TASK));
+        backUpSite(ORIGIN);
+        city.cancelTask(ORIGIN, TASK);
+        city.awaitAnswer(city.startRequest(
+                ORIGIN,
+                ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder()
+                                .setSpec(createTask(TASK).setDurationMs(8000))
+                                .setHost(HOST))));
+        city.advanceMillis(7000);
+        city.partitionSites(HOST);
+        stopSite(ORIGIN);
+        restoreSite(ORIGIN);
+        city.advanceMillis(20_000);
+
+        city.healCuts();
+        city.advanceMillis(10_000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TaskState.TASK_STATE_RUNNING);
     }
 
     private void putTask(TaskSpec.Builder task) {

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
@@ -281,6 +282,23 @@ class UpdateCompletionTest extends AbstractUpdateTest {
         assertRunningNewVersion();
         assertThat(states.listExecutions(TASK)).hasSize(3);
         assertThat(states.listExecutions(TASK).getLast().getInitialState()).isEqualTo(rerun.getLastState());
+    }
+
+    @Test
+    void stopOfARerunKeepsTheErrorForTheCompletionsStateUntilTheNewVersionHasACheckpoint() {
+        RecordedExecution rerun =
+                startRerunAndUpdate(createTask(TASK).setModel("other"), /* preparationFails= */ false);
+
+        city.healCuts();
+        city.runUntil(rerun::wasStopped, 4000);
+        stateSize = 0;
+        city.advanceMillis(5000);
+
+        assertRunningNewVersion();
+        assertThat(getTask().getCheckpointError()).isEqualTo(Checkpoints.LATE_STATE_ERROR);
+        stateSize = 100;
+        city.advanceMillis(5000);
+        assertThat(getTask().getCheckpointError()).isEmpty();
     }
 
     @Test
