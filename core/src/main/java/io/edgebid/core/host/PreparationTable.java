@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.PreparationStatus;
@@ -150,7 +151,7 @@ final class PreparationTable {
                 setStatus(
                         entry,
                         entry.status.toBuilder()
-                                .setFailure(StatusReporter.describeLostMachine(context, entry.machine))
+                                .setFailure(Cutovers.MACHINE_LOST_FAILURE)
                                 .build());
             } else if (entry.status.getAcceptedRevision() != entry.revision
                     && context.getAge(entry.sentNanos) >= Timing.REPLY_TIMEOUT) {

@@ -11,6 +11,9 @@ public final class Cutovers {
     /** An overloaded site must have its capacity back within 10 s, which leaves 1 s for the stop and the release. */
     private static final long URGENT_PREPARATION = Timing.fromMillis(9000);
 
+    /** The failure of a preparation whose machine is lost. An origin compares it, so it is part of the protocol. */
+    public static final String MACHINE_LOST_FAILURE = "the machine is silent or shutting down";
+
     private Cutovers() {}
 
     /** Returns the time from the start of a move to its cutover deadline, unless its request or eviction has another. */

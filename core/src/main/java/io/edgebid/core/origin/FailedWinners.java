@@ -6,14 +6,16 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The machines that have lately failed to prepare each task, which it therefore gets last. A failed preparation costs
+ * The machines that have lately failed to prepare each version of a task, which it therefore gets last. A failed preparation costs
  * the task nothing, so this is neither part of its failure history nor durable.
  */
 final class FailedWinners {
@@ -23,19 +25,26 @@ final class FailedWinners {
     /** An acknowledged offload then ends within its 10 s once the fault is over. */
     private static final long MAX_ACKNOWLEDGED_DELAY = Timing.fromMillis(2000);
 
-    private record Penalty(FailureHistory failures, long failureNanos, long retryDelayNanos) {}
+    /** One spec of one submission of a task. Its failures say nothing about another. */
+    private record Version(long firstEpoch, TaskSpec spec) {}
 
-    private static final Penalty NONE = new Penalty(FailureHistory.getDefaultInstance(), Timing.NEVER, 0);
+    private record Backoff(long failureNanos, long delayNanos) {}
+
+    /** Each cause has its own backoff, so that a move that keeps failing does not block one to another destination. */
+    private record Penalty(FailureHistory failures, Map<MoveCause, Backoff> backoffsByCause) {}
+
+    private static final Penalty NONE = new Penalty(FailureHistory.getDefaultInstance(), Map.of());
 
     private final LeaderContext context;
-    private final Map<String, Penalty> penaltiesByTaskId = new HashMap<>();
+    private final Map<Version, Penalty> penaltiesByVersion = new HashMap<>();
 
     FailedWinners(LeaderContext context) {
         this.context = context;
     }
 
-    void add(String taskId, Placement winner) {
-        Penalty previous = penaltiesByTaskId.getOrDefault(taskId, NONE);
+    void add(TaskRecord task, Placement winner) {
+        Version version = new Version(task.getFirstEpoch(), Placements.getSpecAt(task, winner));
+        Penalty previous = getPenalty(task, version.spec());
         FailureHistory.Builder failures = previous.failures().toBuilder();
         FailureHistories.addPenalty(
                 failures,
@@ -43,35 +52,37 @@ final class FailedWinners {
                         .setSite(winner.getSite())
                         .setMachine(winner.getMachine())
                         .build());
+        Map<MoveCause, Backoff> backoffs = new HashMap<>(previous.backoffsByCause());
+        Backoff last = backoffs.get(winner.getCause());
         // The first failure is retried at once. Each further one doubles the delay, up to half of the penalty.
-        long delayNanos = previous.equals(NONE)
-                ? 0
-                : Math.clamp(2 * previous.retryDelayNanos(), Timing.MOVE_RETRY_INTERVAL, PENALTY_DURATION / 2);
-        Penalty penalty = new Penalty(failures.build(), context.getNowNanos(), delayNanos);
-        penaltiesByTaskId.put(taskId, penalty);
-        context.schedule(PENALTY_DURATION, () -> penaltiesByTaskId.remove(taskId, penalty));
+        long delayNanos =
+                last == null ? 0 : Math.clamp(2 * last.delayNanos(), Timing.MOVE_RETRY_INTERVAL, PENALTY_DURATION / 2);
+        backoffs.put(winner.getCause(), new Backoff(context.getNowNanos(), delayNanos));
+        Penalty penalty = new Penalty(failures.build(), backoffs);
+        penaltiesByVersion.put(version, penalty);
+        context.schedule(PENALTY_DURATION, () -> penaltiesByVersion.remove(version, penalty));
     }
 
-    /**
-     * Returns whether the task's next move must wait, since each try makes a site load the model.
-     *
-     * @param acknowledged a client has been told that the task changes sites
-     */
-    boolean isBackingOff(String taskId, boolean acknowledged) {
-        Penalty penalty = penaltiesByTaskId.getOrDefault(taskId, NONE);
-        return context.getAge(penalty.failureNanos())
-                < Math.min(penalty.retryDelayNanos(), acknowledged ? MAX_ACKNOWLEDGED_DELAY : Long.MAX_VALUE);
+    /** Returns whether the task's next move with this cause must wait, since each try makes a site load the model. */
+    boolean isBackingOff(TaskRecord task, MoveCause cause) {
+        TaskSpec spec = cause == MoveCause.MOVE_CAUSE_UPDATE ? Placements.getDeclaredSpec(task) : task.getSpec();
+        Backoff backoff = getPenalty(task, spec).backoffsByCause().get(cause);
+        // A client has been told that the task changes sites.
+        boolean acknowledged = task.hasOwedMove() && !task.getOwedMove().hasSpec();
+        return backoff != null
+                && context.getAge(backoff.failureNanos())
+                        < Math.min(backoff.delayNanos(), acknowledged ? MAX_ACKNOWLEDGED_DELAY : Long.MAX_VALUE);
     }
 
-    /** Returns whether any machine of the site has failed to prepare the task. */
-    boolean containsSite(String taskId, String site) {
-        return listLocations(taskId).stream()
-                .anyMatch(location -> location.getSite().equals(site));
+    /** Returns whether any machine of the winner's site has failed to prepare the winner's version of the task. */
+    boolean containsSite(TaskRecord task, Placement winner) {
+        return listLocations(task, Placements.getSpecAt(task, winner)).stream()
+                .anyMatch(location -> location.getSite().equals(winner.getSite()));
     }
 
     /** Returns the task as it is announced, with those machines among its failure locations. */
     TaskRecord applyPenalties(TaskRecord task) {
-        List<FailureLocation> locations = listLocations(task.getSpec().getId());
+        List<FailureLocation> locations = listLocations(task, task.getSpec());
         if (locations.isEmpty()) {
             return task;
         }
@@ -80,7 +91,11 @@ final class FailedWinners {
         return penalized.build();
     }
 
-    private List<FailureLocation> listLocations(String taskId) {
-        return penaltiesByTaskId.getOrDefault(taskId, NONE).failures().getLocationsList();
+    private List<FailureLocation> listLocations(TaskRecord task, TaskSpec spec) {
+        return getPenalty(task, spec).failures().getLocationsList();
+    }
+
+    private Penalty getPenalty(TaskRecord task, TaskSpec spec) {
+        return penaltiesByVersion.getOrDefault(new Version(task.getFirstEpoch(), spec), NONE);
     }
 }

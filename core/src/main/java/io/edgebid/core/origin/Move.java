@@ -28,6 +28,9 @@ public final class Move {
     /** When the source stops even if the winner is not prepared. */
     long cutoverNanos;
 
+    /** Set for a recovery that starts the version that the task is owed. */
+    boolean appliesOwedSpec;
+
     Consumer<RefusalReason> onRefused = _ -> {};
 
     /** Set if the move only tests for room. It runs in place of {@link #onRefused} once a winner is found and released. */
@@ -65,7 +68,7 @@ public final class Move {
     }
 
     boolean isUpdate() {
-        return demand.cause() == MoveCause.MOVE_CAUSE_UPDATE;
+        return appliesOwedSpec || demand.cause() == MoveCause.MOVE_CAUSE_UPDATE;
     }
 
     MoveState getState() {

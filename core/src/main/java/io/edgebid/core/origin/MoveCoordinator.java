@@ -139,11 +139,7 @@ public final class MoveCoordinator {
     /** Returns whether the task's preparations have failed so often, or so recently, that a move which no client asks for must wait. */
     public boolean isBackingOff(TaskRecord task, MoveCause cause) {
         return origin.getPreparations().getLostWinners().isWaiting(task, cause)
-                || origin.getPreparations()
-                        .getFailedWinners()
-                        .isBackingOff(
-                                task.getSpec().getId(),
-                                task.hasOwedMove() && !task.getOwedMove().hasSpec());
+                || origin.getPreparations().getFailedWinners().isBackingOff(task, cause);
     }
 
     /** Returns whether neither another move nor an unreachable host is in the way of a move. */
@@ -198,7 +194,9 @@ public final class MoveCoordinator {
                         .clearFailures()
                         .build()
                 : task;
-        Move move = createMove(moved, cause, null, context.getNowNanos());
+        boolean recovering = cause == MoveCause.MOVE_CAUSE_UPDATE && Placements.prefersOwedSpec(task);
+        Move move = createMove(moved, recovering ? MoveCause.MOVE_CAUSE_RECOVERY : cause, null, context.getNowNanos());
+        move.appliesOwedSpec = recovering;
         if (move.isUpdate() && !task.hasPlacement() && task.getOwedMove().getPreparationFailed()) {
             move = new Move(move.spec, move.demand.withPreferredSpec(task.getSpec()), null);
         }

@@ -439,17 +439,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     private void handleCompletion(TaskRecord task, PlacementStatus status) {
         if (Placements.continuesAfterCompletion(task, status)) {
             TaskRecord.Builder continued = task.toBuilder();
-            Placement winner = task.getPreparation().getWinner();
-            if (Placements.getSpecAt(task, winner).equals(task.getSpec())) {
-                preparations.dropWinner(continued, AbortCause.ofFailure("the version that it prepared has completed"));
-            }
-            releaseSource(continued);
             if (!stateFetches.isFetching(task.getSpec().getId())) {
                 ResultRecorder.checkCompletion(continued, status);
             }
-            // No working version is left to keep.
-            continued.getOwedMoveBuilder().clearPreparationFailed();
-            takeBack(continued.build(), status);
+            takeBack(continued.setVersionCompleted(true).build(), status);
             return;
         }
         // If the report of its start was lost, an open request is answered from this one.
@@ -554,8 +547,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task.getPlacement().getRunningTimeMs() > task.getCheckpoint().getElapsedMs()) {
             task.getCheckpointBuilder().setElapsedMs(task.getPlacement().getRunningTimeMs());
         }
-        if (task.getVersionCompleted() && task.hasOwedMove()) {
-            task.getOwedMoveBuilder().clearPreparationFailed();
+        if (task.getVersionCompleted() && task.getOwedMove().hasSpec()) {
+            discardCompletedVersion(task);
         }
         boolean fetching = stateFetches.isFetching(task.getSpec().getId());
         stateFetches.markAwaited(task);
@@ -580,11 +573,20 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (task.getState() == TaskState.TASK_STATE_RUNNING) {
             task.setState(TaskState.TASK_STATE_PENDING);
         }
-        if (task.getOwedMove().hasSpec() && !task.getOwedMove().getPreparationFailed()) {
-            // Its recovery then completes the update, unless that may replace a working version by a broken one.
-            task.setSpec(task.getOwedMove().getSpec());
-        }
         writer.saveTask(releaseSource(task));
+    }
+
+    /** Gives the task its owed spec, so that no recovery falls back to the version that has completed. */
+    private void discardCompletedVersion(TaskRecord.Builder task) {
+        if (Placements.getSpecAt(task, task.getPreparation().getWinner()).equals(task.getSpec())) {
+            preparations.dropWinner(task, AbortCause.ofFailure("the version that it prepared has completed"));
+        }
+        releaseSource(task)
+                .setSpec(task.getOwedMove().getSpec())
+                .clearPreviousSpec()
+                .clearVersionCompleted()
+                .getOwedMoveBuilder()
+                .clearPreparationFailed();
     }
 
     private TaskRecord.Builder releaseSource(TaskRecord.Builder task) {

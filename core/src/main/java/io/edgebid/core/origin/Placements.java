@@ -47,6 +47,18 @@ public final class Placements {
         return task.getOwedMove().hasSpec() && !task.getOwedMove().getSpec().equals(task.getSpec());
     }
 
+    /** Returns whether the task is pending, and its recovery tries the owed version first, since that has not failed. */
+    public static boolean prefersOwedSpec(TaskRecord task) {
+        return !task.hasPlacement()
+                && isOwedNewSpec(task)
+                && !task.getOwedMove().getPreparationFailed();
+    }
+
+    /** Returns the spec that a pending task's recovery tries first. */
+    public static TaskSpec getRecoverySpec(TaskRecord task) {
+        return prefersOwedSpec(task) ? task.getOwedMove().getSpec() : task.getSpec();
+    }
+
     /** Returns whether the task is owed an update whose request named a site or machine, which a later one lifts. */
     static boolean isOwedPinnedUpdate(TaskRecord task) {
         return task.getOwedMove().hasTarget() && !task.getOwedMove().getTarget().getRecall();

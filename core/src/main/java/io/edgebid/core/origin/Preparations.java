@@ -3,6 +3,7 @@ package io.edgebid.core.origin;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
@@ -149,10 +150,12 @@ final class Preparations {
                 leases.recordStatus(winner.getSite());
                 String failure = status.getPreparation().getFailure();
                 if (!failure.isEmpty()) {
-                    failedWinners.add(task.getSpec().getId(), winner);
+                    failedWinners.add(task, winner);
                     // The winner did commit the capacity, so the request is placed and the origin owes the move.
                     TaskRecord.Builder failed = answerPlaced(task.toBuilder(), Start.PREPARING);
+                    // The loss of the winner's machine says nothing about the version.
                     if (Placements.isOwedNewSpec(failed)
+                            && !failure.equals(Cutovers.MACHINE_LOST_FAILURE)
                             && failed.getOwedMove().getSpec().equals(winner.getSpec())
                             && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
                         failed.getOwedMoveBuilder().setPreparationFailed(true);

@@ -84,6 +84,10 @@ public final class ResultRecorder {
         if (mayLackFinalState(status, changed.getCheckpoint())) {
             changed.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
         }
+        // That error keeps a running task from a move that would lose its state.
+        if (task.hasPlacement() && Checkpoints.isTooLarge(task.getCheckpointError())) {
+            changed.setCheckpointError(task.getCheckpointError());
+        }
         if (placed) {
             changed.setPlacement(mergeProgress(task.getPlacement(), status, changed.getCheckpoint()));
         }

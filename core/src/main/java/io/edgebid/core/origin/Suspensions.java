@@ -88,8 +88,11 @@ final class Suspensions {
         if (task.hasPreparation()) {
             task = origin.getPreparations().abortPreparation(task, AbortCause.REPLACED);
         }
-        if (move.request == null && task.hasPlacement() && Placements.isForFailedUpdate(task, winner)) {
-            if (!tryPrepare(move, task, winner, readiness.readyNanos())) {
+        // Only a negotiation that began while the task was pending has shown that the old version lacks room.
+        if (move.request == null
+                && (task.hasPlacement() || move.demand.preferredSpec() == null)
+                && Placements.isForFailedUpdate(task, winner)) {
+            if (!task.hasPlacement() || !tryPrepare(move, task, winner, readiness.readyNanos())) {
                 origin.releaseHold(move.spec.getId(), winner);
                 moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
             }
@@ -108,7 +111,7 @@ final class Suspensions {
         // An owed move may be overdue, but its task is not stopped unprepared for a site that has failed to prepare it.
         long cutoverNanos = move.request == null
                         && cause == task.getOwedMove().getCause()
-                        && preparations.getFailedWinners().containsSite(move.spec.getId(), winner.getSite())
+                        && preparations.getFailedWinners().containsSite(task, winner)
                 ? Math.max(move.cutoverNanos, nowNanos + Cutovers.getDefaultMaxPreparation(cause))
                 : move.cutoverNanos;
         // Another task waits for the room, which it should not do for a cutover that is forced anyway.

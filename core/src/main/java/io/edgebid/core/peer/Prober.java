@@ -106,6 +106,10 @@ public final class Prober {
         NavigableSet<Long> pendingLimitsNanos = new TreeSet<>();
         for (TaskRecord task : context.getLedger().getTasks().listPending()) {
             pendingLimitsNanos.add(Timing.fromLatencyLimit(task.getSpec().getLatencyLimitMs()));
+            if (task.getOwedMove().hasSpec()) {
+                pendingLimitsNanos.add(
+                        Timing.fromLatencyLimit(task.getOwedMove().getSpec().getLatencyLimitMs()));
+            }
         }
         int probeCount = 0;
         for (int visited = 0; visited < candidates.size() && probeCount < MAX_PROBES_PER_TICK; visited++) {

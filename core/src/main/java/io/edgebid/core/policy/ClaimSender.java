@@ -9,6 +9,7 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.ClaimHandler;
 import io.edgebid.core.negotiation.Demand;
+import io.edgebid.core.origin.Placements;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.Prober;
@@ -75,7 +76,7 @@ public final class ClaimSender {
 
     void recordRefusal(TaskRecord task, RefusalReason reason) {
         // Nothing yields to the lowest priority.
-        if (!task.hasPlacement() && task.getSpec().getPriority() > 0) {
+        if (!task.hasPlacement() && Placements.getRecoverySpec(task).getPriority() > 0) {
             dueNanos = pendingTasks.containsKey(task.getSpec().getId()) ? dueNanos : Timing.NEVER;
             pendingTasks.computeIfAbsent(task.getSpec().getId(), _ -> new PendingTask()).canLeave =
                     reason != RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
@@ -92,8 +93,11 @@ public final class ClaimSender {
         Map<String, Claims.Builder> claimsBySite = new LinkedHashMap<>();
         List<Peer> nearestFirst = peers.listNearestCandidates(Integer.MAX_VALUE);
         pendingTasks.keySet().stream()
-                .map(taskId -> Demand.ofTask(
-                        requireNonNull(tasks.findById(taskId)),
+                .map(taskId -> requireNonNull(tasks.findById(taskId)))
+                .map(task -> Demand.ofTask(
+                        task.toBuilder()
+                                .setSpec(Placements.getRecoverySpec(task))
+                                .build(),
                         MoveCause.MOVE_CAUSE_RECOVERY,
                         context.getSiteId(),
                         context.getNowNanos()))

@@ -68,6 +68,9 @@ public final class MovePlanner {
     /** The tasks whose old version has just found no site. The version that they are owed may fit, so it is tried next. */
     private final Set<String> updateDueTaskIds = new HashSet<>();
 
+    /** The pending tasks whose owed version was tried first, and has just found no site. The old one is tried next. */
+    private final Set<String> fallbackDueTaskIds = new HashSet<>();
+
     private final UpdateTrials trials = new UpdateTrials();
     private final Set<String> retryingTaskIds = new HashSet<>();
     /** What each open background move away from this site will add to its uplink. */
@@ -145,7 +148,7 @@ public final class MovePlanner {
             TaskRecord task = move.task();
             String taskId = task.getSpec().getId();
             long nowNanos = context.getNowNanos();
-            long dueNanos = updateDueTaskIds.contains(taskId)
+            long dueNanos = updateDueTaskIds.contains(taskId) || fallbackDueTaskIds.contains(taskId)
                     ? nowNanos
                     : dueNanosByTaskId.getOrDefault(
                             taskId,
@@ -180,8 +183,13 @@ public final class MovePlanner {
             retryingTaskIds.add(taskId);
         }
         updateDueTaskIds.remove(taskId);
+        fallbackDueTaskIds.remove(taskId);
         Consumer<RefusalReason> onRefused = reason -> {
-            if (cause == MoveCause.MOVE_CAUSE_UPDATE) {
+            if (Placements.prefersOwedSpec(task)) {
+                if (cause == MoveCause.MOVE_CAUSE_UPDATE) {
+                    fallbackDueTaskIds.add(taskId);
+                }
+            } else if (cause == MoveCause.MOVE_CAUSE_UPDATE) {
                 trials.recordRefusal(taskId);
             } else if (isUpdating(task) && !isTransient(reason) && !UpdateTrials.isUpdateFutile(task)) {
                 updateDueTaskIds.add(taskId);
@@ -211,11 +219,22 @@ public final class MovePlanner {
                 (task, cause) -> movesByTaskId.putIfAbsent(task.getSpec().getId(), new DueMove(task, cause));
         updateDueTaskIds.removeIf(taskId -> {
             TaskRecord task = tasks.findById(taskId);
-            return task == null || !isUpdating(task) || task.hasPreparation();
+            return task == null
+                    || !isUpdating(task)
+                    || task.hasPreparation()
+                    || (task.hasPlacement() && moves.isBackingOff(task, MoveCause.MOVE_CAUSE_UPDATE));
         });
         updateDueTaskIds.forEach(
                 taskId -> addMove.accept(requireNonNull(tasks.findById(taskId)), MoveCause.MOVE_CAUSE_UPDATE));
-        tasks.listPending().forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_RECOVERY));
+        fallbackDueTaskIds.removeIf(taskId -> {
+            TaskRecord task = tasks.findById(taskId);
+            return task == null || !Placements.prefersOwedSpec(task);
+        });
+        for (TaskRecord task : tasks.listPending()) {
+            boolean updateFirst = Placements.prefersOwedSpec(task)
+                    && !fallbackDueTaskIds.contains(task.getSpec().getId());
+            addMove.accept(task, updateFirst ? MoveCause.MOVE_CAUSE_UPDATE : MoveCause.MOVE_CAUSE_RECOVERY);
+        }
         for (String host : tasks.listHosts()) {
             if (!context.isLocal(host)) {
                 tasks.listWithLimitUnder(
@@ -234,7 +253,7 @@ public final class MovePlanner {
                 .sorted(Comparator.comparingLong((DueMove move) -> queuedNanosByTaskId.getOrDefault(
                                 move.task().getSpec().getId(), Long.MAX_VALUE))
                         .thenComparing(move -> move.task().hasPlacement())
-                        .thenComparing(move -> move.task().getSpec(), Demand.URGENCY_ORDER))
+                        .thenComparing(move -> Placements.getRecoverySpec(move.task()), Demand.URGENCY_ORDER))
                 .toList();
     }
 

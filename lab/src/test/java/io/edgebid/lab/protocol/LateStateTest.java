@@ -4,6 +4,8 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -37,6 +39,19 @@ class LateStateTest extends AbstractCheckpointTest {
         restartWorker();
 
         assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @Test
+    void lateStateDoesNotReplaceTheSizeError() {
+        startTaskAtHost(100, ORIGIN);
+        awaitNextExecution(this::stopIsolatedWorker, 20_000);
+        city.advanceMillis(5000);
+        stateSize = Checkpoints.MAX_STATE_BYTES + 1;
+        city.advanceMillis(5000);
+
+        restartWorker();
+
+        assertRefused(city.offloadTask(ORIGIN, TASK), RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
     }
 
     /** The node has missed the acknowledgement of its stop, and so reports a state that the task has continued from. */

@@ -1,6 +1,8 @@
 package io.edgebid.lab.protocol;
 
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
@@ -8,6 +10,7 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskSpecs;
@@ -75,6 +78,90 @@ class OwedUpdateTest extends AbstractUpdateTest {
         city.advanceMillis(12_000);
 
         assertUpdated();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldVersionRestartsIfTheOwedOneFitsNowhere(boolean wholeSite) {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 3, NO_CACHE)));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK), HOST), HOST);
+        awaitReady(TASK);
+        assertThat(putTask(newVersion.setAcceleratorSlots(2)).getPreparing()).isTrue();
+
+        (wholeSite ? city.listNodes(HOST) : List.of(city.getNode(HOST, WORKER))).forEach(SimulatedNode::kill);
+        city.advanceMillis(6000);
+
+        assertRunningAt(TASK, ORIGIN);
+        assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
+        restartSite(HOST);
+        city.advanceMillis(15_000);
+        assertUpdated();
+    }
+
+    /** The origin has room for either version, but not for both. */
+    @Test
+    void recoveryPrefersTheOwedVersion() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 2, NO_CACHE)));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK), HOST), HOST);
+        assertPlaced(city.submitTask(ORIGIN, createTask("filler")), ORIGIN);
+        awaitReady(TASK);
+        assertThat(putTask(newVersion).getPreparing()).isTrue();
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+        city.advanceMillis(8200);
+
+        city.cancelTask(ORIGIN, "filler");
+        city.advanceMillis(5000);
+
+        assertUpdated();
+        restartSite(HOST);
+    }
+
+    @Test
+    void shutdownOfTheWinnersMachineIsNoFailureOfTheVersion() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 1, NO_CACHE)));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK), HOST), HOST);
+        awaitReady(TASK);
+        assertThat(putTask(newVersion.setMemoryMib(12_288)).getPreparing()).isTrue();
+        shutDown(city.getNode(ORIGIN, WORKER));
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+        city.advanceMillis(8000);
+
+        restartSite(ORIGIN);
+        city.advanceMillis(15_000);
+
+        assertUpdated();
+        restartSite(HOST);
+    }
+
+    /** The only bidder is so far away that the source returns the task before the award arrives. */
+    @Test
+    void failedVersionDoesNotStartIfItsSourceIsLostDuringItsNegotiation() {
+        startCity(CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSite(createSiteWithPolicy(HOST, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(SPARE, 1, NO_CACHE))
+                .addLink(ORIGIN, SPARE, 150));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setLatencyLimitMs(300), HOST), HOST);
+        awaitReady(TASK);
+        failPreparations(SPARE, 100);
+        assertThat(putTask(newVersion.setLatencyLimitMs(300).setMemoryMib(12_288))
+                        .getPreparing())
+                .isTrue();
+        city.advanceMillis(3000);
+        city.recordFrames(isTo(SPARE).and(hasMessage(SiteMessage::hasAnnouncement)))
+                .awaitFrame();
+
+        city.getNode(HOST, WORKER).shutDown(0);
+        city.advanceMillis(10_000);
+
+        assertRunningAt(TASK, SPARE);
+        assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
     }
 
     private void assertOldVersionRestarts(

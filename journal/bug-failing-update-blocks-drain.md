@@ -1,0 +1,14 @@
+# An update that failed to prepare blocked its task's drain
+
+Found by a model that checked a record of requests under faults. After a PUT with a bad parameter, a drain left 4 of 4 tasks `task_busy` for 150 s beside empty sites.
+SIGTERM took 111 s, and a latency move 25 s.
+
+**Cause.** `FailedWinners` kept one backoff for each task, and it applied to every move. When it ended, the update was retried at once and started the next one, so no eviction found the task movable.
+An owed recall that kept failing did the same, and the backoff outlived a cancel and a resubmission.
+
+**Fix.** Penalties belong to one spec of one submission, and each cause has its own backoff. An update that backs off also gives up its turn after a refused latency move, which it would otherwise hide for 30 s.
+A backoff for each spec alone was not built: a recall and a drain move the same spec.
+
+**Test.** `FailingPreparationTest`.
+
+**Cost.** A task whose preparations fail for several causes makes sites load its model more often, by the number of causes.

@@ -1,0 +1,107 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.TaskSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An owed move whose preparations keep failing blocks no other move of its task. */
+class FailingPreparationTest extends AbstractUpdateTest {
+    private final TaskSpec.Builder brokenVersion = createTask(TASK).setModel("broken");
+
+    FailingPreparationTest() {
+        stateSize = 100;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void drainMovesTheOldVersion(String site) {
+        startFailingUpdate(site, 40_000);
+
+        city.sendDrainRequest(site, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(10_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1).doesNotContain(site);
+        assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
+    }
+
+    /** While no site is near enough, each refusal gives the update a turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8000})
+    void latencyMoveDoesNotWaitForTheUpdate(int noRoomMillis) {
+        startFailingUpdate(HOST, 34_000);
+        city.submitTask(ORIGIN, createTask("filler").setAcceleratorSlots(2));
+        List.of(HOST, SPARE).forEach(site -> city.setRoundTrip(ORIGIN, site, 120));
+        city.advanceMillis(noRoomMillis);
+
+        city.cancelTask(ORIGIN, "filler");
+        city.advanceMillis(10_000);
+
+        assertRunningAt(TASK, ORIGIN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "100, 0",
+        "100, 1500",
+        "1100, 0",
+        "1100, 1000",
+        "1900, 0",
+        "1900, 1000",
+        "1900, 2000",
+        "1900, 3000",
+        "5000, 0"
+    })
+    void drainMovesATaskThatIsOwedARecall(int failureDelayMillis, int drainDelayMillis) {
+        startReadyTaskAt(HOST, createChat());
+        failPreparations(ORIGIN, failureDelayMillis);
+        assertThat(city.recallTask(ORIGIN, TASK).getPreparing()).isTrue();
+        city.advanceMillis(30_000 + drainDelayMillis);
+
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(40_000);
+
+        assertRunningAt(TASK, SPARE);
+    }
+
+    @Test
+    void backoffEndsWithItsSubmission() {
+        startFailingUpdate(HOST, 34_000);
+        city.cancelTask(ORIGIN, TASK);
+        city.advanceMillis(1000);
+        assertThat(putTask(createTask(TASK)).getStarted()).isTrue();
+        city.advanceMillis(2000);
+        assertThat(putTask(brokenVersion).getPreparing()).isTrue();
+        city.advanceMillis(150);
+
+        setFailingModel("none");
+        city.advanceMillis(5000);
+
+        assertThat(getTask().getSpec().getModel()).isEqualTo(brokenVersion.getModel());
+    }
+
+    private void startFailingUpdate(String site, int durationMillis) {
+        startReadyTaskAt(site, createTask(TASK));
+        setFailingModel(brokenVersion.getModel());
+        assertThat(putTask(brokenVersion).getPreparing()).isTrue();
+        city.advanceMillis(durationMillis);
+    }
+
+    private void setFailingModel(String model) {
+        List.of(ORIGIN, HOST, SPARE)
+                .forEach(site -> city.getNode(site, WORKER)
+                        .getProcessModel()
+                        .setPreparationFailures(
+                                assignment -> assignment.getSpec().getModel().equals(model)
+                                        ? Timing.fromMillis(100)
+                                        : Long.MAX_VALUE));
+    }
+}
