@@ -9,6 +9,9 @@ An owed recall that kept failing did the same, and the backoff outlived a cancel
 **Fix.** Penalties belong to one spec of one submission, and each cause has its own backoff. An update that backs off also gives up its turn after a refused latency move, which it would otherwise hide for 30 s.
 A backoff for each spec alone was not built: a recall and a drain move the same spec.
 
+A preparation that took over 60 s to fail outlasted the previous penalty, so each failure counted as the first and was retried at once. The record says that it is not, and it now gets the full delay.
+
 **Test.** `FailingPreparationTest`.
 
 **Cost.** A task whose preparations fail for several causes makes sites load its model more often, by the number of causes.
+After a failover of the origin, the next failure of a failed update delays it by 30 s. A drain still waits for a retry that is under way.

@@ -57,6 +57,10 @@ final class FailedWinners {
         // The first failure is retried at once. Each further one doubles the delay, up to half of the penalty.
         long delayNanos =
                 last == null ? 0 : Math.clamp(2 * last.delayNanos(), Timing.MOVE_RETRY_INTERVAL, PENALTY_DURATION / 2);
+        if (last == null && Placements.isForFailedUpdate(task, winner)) {
+            // This preparation outlasted the previous penalty. Retries without a delay would block every other move.
+            delayNanos = PENALTY_DURATION / 2;
+        }
         backoffs.put(winner.getCause(), new Backoff(context.getNowNanos(), delayNanos));
         Penalty penalty = new Penalty(failures.build(), backoffs);
         penaltiesByVersion.put(version, penalty);

@@ -33,6 +33,27 @@ class FailingPreparationTest extends AbstractUpdateTest {
         assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
     }
 
+    /** Each preparation outlasts the penalty of the previous one, so the update is always retried at once. */
+    @Test
+    void drainDoesNotWaitForAnUpdateThatFailsSlowly() {
+        startReadyTaskAt(HOST, createTask(TASK));
+        for (String site : List.of(ORIGIN, HOST, SPARE)) {
+            city.getNode(site, WORKER)
+                    .getProcessModel()
+                    .setPreparationFailures(assignment ->
+                            assignment.getSpec().getModel().equals("broken") ? Timing.fromMillis(70_000) : Long.MAX_VALUE);
+        }
+        stallPreparations(80_000);
+        assertThat(putTask(brokenVersion).getPreparing()).isTrue();
+        city.advanceMillis(75_000);
+
+        city.sendDrainRequest(HOST, DrainRequest.newBuilder().setDraining(true));
+        city.advanceMillis(300_000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1).doesNotContain(HOST);
+        assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
+    }
+
     /** While no site is near enough, each refusal gives the update a turn. */
     @ParameterizedTest
     @ValueSource(ints = {0, 8000})
