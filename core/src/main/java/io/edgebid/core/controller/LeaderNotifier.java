@@ -27,6 +27,7 @@ final class LeaderNotifier {
     private long handoverStartNanos;
     private boolean ready;
     private boolean reconciling;
+    private boolean peerWaitEnded;
 
     LeaderNotifier(LeaderContext context, Components components, boolean ready) {
         this.context = context;
@@ -42,14 +43,19 @@ final class LeaderNotifier {
         boolean becameReady =
                 !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > silentPeerTimeout);
         ready |= becameReady;
+        // A rollback that has been detected may not be committed yet, and a successor must then hear of it again.
+        boolean waitEnded = !context.isAwaitingPeers() && !context.isReconciling();
         boolean summaryDue = becameReady
+                || peerWaitEnded != waitEnded
                 || reconciling != context.isReconciling()
                 || context.getAge(summaryNanos) >= Prober.WATCHED_INTERVAL
                 || !voters.equals(summarizedVoters);
         reconciling = context.isReconciling();
+        peerWaitEnded = waitEnded;
         LeaderNotice notice = LeaderNotice.newBuilder()
                 .setTerm(context.getLedger().getTerm())
                 .setReady(ready)
+                .setPeerWaitEnded(peerWaitEnded)
                 .setReconciling(context.isReconciling())
                 .setWorkerStopping(isQuorumNeeded())
                 .build();

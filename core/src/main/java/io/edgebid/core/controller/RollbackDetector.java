@@ -28,9 +28,9 @@ final class RollbackDetector {
 
     /**
      * @param restarted this node's process has heard no earlier leader
-     * @param peersMeasured an earlier leader has become ready, for which it has waited for the other sites at least as long
+     * @param peerWaitEnded an earlier leader has waited for the other sites
      */
-    RollbackDetector(LeaderContext context, boolean restarted, boolean peersMeasured, LongSupplier unixMillisClock) {
+    RollbackDetector(LeaderContext context, boolean restarted, boolean peerWaitEnded, LongSupplier unixMillisClock) {
         this.context = context;
         this.ledger = context.getLedger();
         this.unixMillisClock = unixMillisClock;
@@ -39,7 +39,7 @@ final class RollbackDetector {
             long minimumEpoch = GroupEpochs.computeRestartEpoch(ledger.getMinimumTerm(), unixMillisClock.getAsLong());
             context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(minimumEpoch));
         }
-        context.setAwaitingPeers(!peersMeasured && !haveAllReplied());
+        context.setAwaitingPeers(!peerWaitEnded && !haveAllReplied());
     }
 
     /** Must follow each raise of the ledger format, and the start of the term. */

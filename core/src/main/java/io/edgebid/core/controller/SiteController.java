@@ -75,7 +75,10 @@ public final class SiteController {
         this.quorum = quorum;
         this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
         this.rollbackDetector = new RollbackDetector(
-                context, leaderContactNanos == Timing.NEVER, inherited.getReady(), unixMillisClock);
+                context,
+                leaderContactNanos == Timing.NEVER,
+                inherited.getPeerWaitEnded() || inherited.getReady(),
+                unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);

@@ -85,7 +85,10 @@ final class HostInstructor {
             // A revoked host that comes back can hand its tasks over without the wait, or the witnesses.
             boolean refusable =
                     task.getPreparation().hasRequest() && !Preparations.isIrrevocable(task.getPreparation());
-            context.send(host, Placements.createSuspend(task, refusable));
+            // A moved task could not start again while this site awaits its peers.
+            if (mustStop(task) || !context.isAwaitingPeers()) {
+                context.send(host, Placements.createSuspend(task, refusable));
+            }
             if (MoveState.of(task) instanceof MoveState.CuttingOver(Placement winner) && !winner.getCommitted()) {
                 sendPrepare(task, winner, Prepare.newBuilder());
             }

@@ -152,6 +152,10 @@ final class Suspensions {
     }
 
     private void sendSuspend(Move move, TaskRecord task) {
+        if (context.isAwaitingPeers()) {
+            // The task could not start again meanwhile, so the move continues as after a slow stop.
+            return;
+        }
         // An older ledger cannot decide a move before its task has stopped.
         boolean refusable = move.request != null && context.getLedger().hasFormat(Formats.RELEASE_0_3);
         context.send(task.getPlacement().getSite(), Placements.createSuspend(task, refusable));
