@@ -105,7 +105,10 @@ final class Reconciler {
                 || switch (message.getBodyCase()) {
                     case ANNOUNCEMENT, AWARD, PREPARE, CHECKPOINT_REQUEST, CONFIRM, CLAIMS -> false;
                     case SUSPEND -> isKeptGuest(site, message.getSuspend().getAttempt());
-                    case RELEASE -> isKeptGuest(site, message.getRelease().getAttempt());
+                    // An attempt without an id acknowledges a late result, and frees no capacity.
+                    case RELEASE ->
+                        message.getRelease().getAttempt().getId() == 0
+                                || isKeptGuest(site, message.getRelease().getAttempt());
                     case RELAYED_RELEASE ->
                         !context.isLocal(message.getRelayedRelease().getHost());
                     default -> true;
