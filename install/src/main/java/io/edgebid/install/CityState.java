@@ -187,8 +187,16 @@ public record CityState(
     public CityState rotateTokens(Stage stage, Predicate<String> isSiteSelected) {
         CityState state = new CityState(
                 VERSION, inventory, authority, tokens, machines, previousDataDirectories, directoryRevisions);
-        state.tokens.replaceAll(
-                (site, secret) -> isSiteSelected.test(site) ? secret.advanceTo(stage, SiteTokens::generate) : secret);
+        state.tokens.replaceAll((site, secret) -> {
+            try {
+                return isSiteSelected.test(site) ? secret.advanceTo(stage, SiteTokens::generate) : secret;
+            } catch (IllegalArgumentException error) {
+                throw new IllegalArgumentException(
+                        "tokens of site %s: %s; --site selects the sites of a stage"
+                                .formatted(site, error.getMessage()),
+                        error);
+            }
+        });
         return state;
     }
 
@@ -306,7 +314,7 @@ public record CityState(
         CityState state = new CityState(
                 VERSION, inventory, authority, Map.of(), machines, previousDataDirectories, directoryRevisions);
         for (Inventory.SiteEntry site : inventory.sites()) {
-            state.tokens.put(site.id(), tokens.getOrDefault(site.id(), RotatingSecret.of(SiteTokens.generate())));
+            state.tokens.put(site.id(), tokens.getOrDefault(site.id(), generateTokens()));
         }
         CertificateAuthority issuer = new CertificateAuthority(authority.active());
         for (Member member : inventory.listMembers()) {
@@ -319,6 +327,13 @@ public record CityState(
             }
         }
         return state;
+    }
+
+    /** An added site joins a rotation that all others have prepared, so that the next stage applies to the whole city. */
+    private RotatingSecret<SiteTokens> generateTokens() {
+        RotatingSecret<SiteTokens> secret = RotatingSecret.of(SiteTokens.generate());
+        boolean prepared = !tokens.isEmpty() && tokens.values().stream().allMatch(other -> other.next() != null);
+        return prepared ? secret.advanceTo(Stage.PREPARE, SiteTokens::generate) : secret;
     }
 
     private Credential generateNextAuthority() {

@@ -242,6 +242,37 @@ class CityDirectoryTest {
                 .hasMessageContaining("activate must come");
     }
 
+    @Test
+    void siteAddedAfterPrepareJoinsTheTokenRotation() throws IOException {
+        city.replaceState(city.readState(), city.readState().rotateTokens(Stage.PREPARE, _ -> true));
+
+        addSite();
+
+        CityState activated = city.readState().rotateTokens(Stage.ACTIVATE, _ -> true);
+        assertThat(activated.listPendingStages()).containsExactly("tokens finish");
+    }
+
+    @Test
+    void refusedTokenStageNamesItsSite() throws IOException {
+        city.replaceState(city.readState(), city.readState().rotateTokens(Stage.PREPARE, "a"::equals));
+
+        addSite();
+
+        assertThat(city.readState().listPendingStages()).containsExactly("tokens activate --site a");
+        assertThatThrownBy(() -> city.readState().rotateTokens(Stage.ACTIVATE, _ -> true))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll("site b", "prepare must come", "--site");
+    }
+
+    private void addSite() throws IOException {
+        applyInventory(TEXT.replace("sites:\n", """
+                sites:
+                  - id: c
+                    uplink_mbps: 100
+                    machines: [{index: 0, host: c0.test, accelerator_slots: 4, memory_mib: 64}]
+                """));
+    }
+
     private void assertPrivateTo(String secret, String... expectedFiles) throws IOException {
         // A key's first lines are the same in all keys, and JSON escapes its line breaks.
         List<String> lines = secret.lines().toList();
