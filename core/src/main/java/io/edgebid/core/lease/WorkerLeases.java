@@ -42,6 +42,9 @@ public final class WorkerLeases {
     private final List<WorkerSession> sessionsByMachine = new ArrayList<>();
     private final CommitteeManager committees;
     private final WorkerCommands commands;
+    /** The quorum of such a site ends with the exit of either node, and the other's tasks are then killed. */
+    private final boolean hasTwoNodes;
+
     private List<WorkerSession> describedSessions = List.of();
     private ModelSupport modelSupport = ModelSupport.getDefaultInstance();
 
@@ -54,6 +57,7 @@ public final class WorkerLeases {
             session.machines.add(sessionsByMachine.size());
             sessionsByMachine.add(session);
         }
+        this.hasTwoNodes = context.getSite().listNodes().size() == 2;
         this.committees = new CommitteeManager(context, sessionsByNode);
         this.commands = new WorkerCommands(context, siteLeases, committees, sessionsByNode, sessionsByMachine);
     }
@@ -413,7 +417,7 @@ public final class WorkerLeases {
     }
 
     private boolean isAvailable(WorkerSession session) {
-        return isResponsive(session) && !session.evacuating;
+        return isResponsive(session) && !session.evacuating && !(hasTwoNodes && isAnyLeaving());
     }
 
     private boolean isResponsive(WorkerSession session) {
