@@ -19,3 +19,13 @@ A site was upgraded, restored from its backup under release 0.4.0, and upgraded 
 ## Cost
 
 None known.
+
+## What remains
+
+A model that reviewed the fix found two more ways to the same symptom. Each has a test that is expected to fail, and no fix was built.
+
+- A leader also sets a minimum term halfway through the ids of its term, and the restore is then not recognized. Accepting that ledger would weaken the detection of a real rollback,
+  since the old format does not say who set the value (`RollbackDetectorTest.downgradeByARestoreIsNoRollbackAfterALongTerm`).
+- A downgrade with empty disks is a real rollback, which the next upgrade detects. The guests that were confirmed in between have no nonce, like those of a rolled-back ledger, and are dropped (`SecondUpgradeTest`).
+
+Passing a dropped guest's final state to its origin as a late result would end the loss in both. It needs a mark in the reservation, to tell that stop from a cancel.

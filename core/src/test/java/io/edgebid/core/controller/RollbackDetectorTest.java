@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site upgrades a ledger of release 0.4.0, and a peer reports a position from an earlier upgrade. */
 class RollbackDetectorTest {
@@ -47,13 +48,25 @@ class RollbackDetectorTest {
                 .isTrue();
     }
 
+    /** A leader sets a minimum term halfway through the ids of its term. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: any minimum term is taken for that of a reconciliation",
+            withExceptions = AssertionError.class)
+    void downgradeByARestoreIsNoRollbackAfterALongTerm() {
+        LedgerSnapshot snapshot =
+                RESTORED.toBuilder().setMinimumTerm(RESTORE_TICK + 1).build();
+
+        assertThat(detectRollback(snapshot, 201)).isFalse();
+    }
+
     private static boolean detectRollback(LedgerSnapshot snapshot, long reportedTerm) {
         Ledger ledger = Ledger.restore(SITE, snapshot, 0, _ -> {});
         ledger.startTerm(1);
         LeaderContext context = new LeaderContext(
                 new NodeId(SITE.id(), 0), new Directory(List.of(SITE)), ledger, new SplittableRandom(1), 0);
         RollbackDetector detector =
-                new RollbackDetector(context, /* restarted= */ true, /* peersMeasured= */ false, () -> NOW_MILLIS);
+                new RollbackDetector(context, /* restarted= */ true, /* peerWaitEnded= */ false, () -> NOW_MILLIS);
         context.write(LedgerRecord.newBuilder().setPutFormatVersion(Formats.RELEASE_0_5));
         detector.drawGroupNonce();
 
