@@ -64,7 +64,7 @@ public final class NodeSelector {
                 .orElse(firstIndex);
     }
 
-    /** Returns the first node from the preferred one that has not failed recently, else any, else {@link #NONE}. */
+    /** Returns the first node from the preferred one that is not avoided, else not silent, else any, else NONE. */
     private int findFirstNode(BitSet excluded, long nowNanos) {
         int fallback = NONE;
         for (int offset = 0; offset < avoidedUntilNanos.length; offset++) {
@@ -75,7 +75,7 @@ public final class NodeSelector {
             if (!isAvoided(index, nowNanos)) {
                 return index;
             }
-            if (fallback == NONE) {
+            if (fallback == NONE || (isSilent(fallback, nowNanos) && !isSilent(index, nowNanos))) {
                 fallback = index;
             }
         }
@@ -83,7 +83,11 @@ public final class NodeSelector {
     }
 
     private boolean isAvoided(int index, long nowNanos) {
-        return nowNanos - avoidedUntilNanos[index] < 0 || (silent[index] && nowNanos - silentUntilNanos[index] < 0);
+        return nowNanos - avoidedUntilNanos[index] < 0 || isSilent(index, nowNanos);
+    }
+
+    private boolean isSilent(int index, long nowNanos) {
+        return silent[index] && nowNanos - silentUntilNanos[index] < 0;
     }
 
     /** Unlike a failure, this keeps the preference, and ends as soon as the node sends anything. */

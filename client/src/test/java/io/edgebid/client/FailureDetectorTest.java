@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes on virtual time. Node 0 leads, and answers no request unless a test says so. */
 class FailureDetectorTest implements FailureDetector.Environment {
@@ -39,6 +40,26 @@ class FailureDetectorTest implements FailureDetector.Environment {
         advanceTime(150);
 
         assertThat(call.attemptedNodes).containsExactly(0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Known issue: a call that the other nodes have failed waits for the silent node before its next pass",
+            withExceptions = AssertionError.class)
+    void retriesTheRespondingNodesOfASaturatedSiteWithoutWaitingForTheSilentOne() {
+        startCallsAndPauseLeader(1);
+        advanceTime(70);
+        queries.getFirst().answer(1, true);
+        advanceTime(10);
+        saturated = true;
+        TestCall call = new TestCall();
+
+        call.failAttempt(1);
+        call.failAttempt(2);
+        advanceTime(500);
+
+        assertThat(call.attemptedNodes).filteredOn(index -> index != 0).hasSize(3);
     }
 
     @Test
@@ -199,6 +220,13 @@ class FailureDetectorTest implements FailureDetector.Environment {
             finished = true;
             detector.recordActivity(nodeIndex);
             retryLoop.recordSuccess(nodeIndex, leader);
+            retryLoop.finishAttempt(nodeIndex, /* repeatable= */ false);
+        }
+
+        /** As for a response with status 503. */
+        void failAttempt(int nodeIndex) {
+            detector.recordActivity(nodeIndex);
+            selector.recordFailure(nodeIndex, nowNanos);
             retryLoop.finishAttempt(nodeIndex, /* repeatable= */ false);
         }
 

@@ -52,6 +52,22 @@ class NodeSelectorTest {
     }
 
     @Test
+    void selectsSilentNodeLastWhenAllAreAvoided() {
+        selector.recordSilence(0, 0);
+        selector.recordFailure(1, 0);
+        selector.recordFailure(2, 0);
+
+        assertThat(selector.selectNode(excluded, 1)).isEqualTo(1);
+        excluded.set(1);
+        assertThat(selector.selectNode(excluded, 1)).isEqualTo(2);
+        excluded.set(2);
+        assertThat(selector.selectNode(excluded, 1)).isZero();
+        excluded.clear();
+        selector.clearSilence(0);
+        assertThat(selector.selectNode(excluded, 1)).isZero();
+    }
+
+    @Test
     void avoidsFailedNodeTemporarilyUnlessNoOtherRemains() {
         selector.recordFailure(1, 0);
         excluded.set(0);
