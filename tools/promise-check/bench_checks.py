@@ -224,13 +224,12 @@ class BenchChecker:
         outcomes = collections.Counter(line["outcome"] for line in requests)
         request_count = sum(event.get("task_count", 1) for event in self.record.workload
                             if "at_ms" in event and event["op"] in ("submit", "offload", "shed"))
+        hold_count = sum(line["event"] == "hold" and line.get("cause") not in BACKGROUND_CAUSES and line["time_us"] <= self.end_us
+                         for lines in self.record.ledgers.values() for line in lines)
         expected = {"request_count": request_count, "placed_count": outcomes["placed"],
                     "refused_count": outcomes["refused"],
                     "unknown_count": len(requests) - outcomes["placed"] - outcomes["refused"],
-                    "holds_per_placement": sum(line["event"] == "hold" and line.get("cause") not in BACKGROUND_CAUSES
-                                               and line["time_us"] <= self.end_us
-                                               for lines in self.record.ledgers.values()
-                                               for line in lines) / max(1, outcomes["placed"])}
+                    "holds_per_placement": hold_count / outcomes["placed"] if outcomes["placed"] else 0}
         for name, value in expected.items():
             self.require(math.isclose(report[name], value, abs_tol=0.01), "report.figure", name, report[name], value)
         distributions = {"wait_ms": [(line["answered_us"] - line["scheduled_us"]) / 1000
