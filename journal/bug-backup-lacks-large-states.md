@@ -29,4 +29,5 @@ The origin's ordinary copy could not serve either: after a restore, the reservat
 
 **Cost.** One more file for each such task on each voter, while a disk is behind.
 
-**What cannot be fixed.** The state is as old as that disk needs to write one for each task. A task whose first state the disk has not written yet starts again, with the error.
+**What cannot be fixed.** The state is as old as that disk needs to write one for each task. A task whose first state the disk has not written yet starts again, with the error
+(`snapshotOfAVoterThatWasSlowBeforeTheFirstStatesHasEveryState`, expected to fail). Only waiting for the slowest voter before a first state is committed would avoid that in the ledger, and one slow disk would then delay it for all.

@@ -23,3 +23,9 @@ A model that tested the fix from outside found that a task from release 0.4.0 st
 ## Cost
 
 Three bytes in each task record, from ledger format 5 on. The upgrade rewrites each live task's row once. A task from before it gets the default at that time, since release 0.4.0 did not record whether a value was explicit. To give existing tasks a new value, name it in their file.
+
+## Open: a default that changed before the upgrade
+
+An unchanged `PUT` updates such a task once, as release 0.4.0 does (`SiteDefaultTest.defaultThatChangedBeforeTheUpgradeUpdatesNoTask`, expected to fail).
+Its row is the same as that of a task whose file named the old value, and for which a `PUT` without the field is a real change. Recording the task's own value as its default would pass the test,
+but acknowledge that change without applying it. The needless update is the smaller error.

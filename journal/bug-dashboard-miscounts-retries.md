@@ -10,4 +10,8 @@
 
 **Test.** `EventAggregatorTest`, and `MoveEventTest` for the origin's part.
 
-**Cost.** Until a site's voters are all upgraded, its retries count as requests. A request that is refused after its `placed` event still counts twice.
+**Cost.** Until a site's voters are all upgraded, its retries count as requests.
+
+**Open.** A request that is refused after its `placed` event counts as placed and as refused (`EventAggregatorTest.countsARequestThatIsRefusedAfterItsPlacementOnce`, expected to fail).
+The types of the events do not settle it: an acknowledged move that is aborted, and a second request that is refused at once, give the same three. Matching them by their times would be another guess.
+A fix needs a field that marks the late refusal, and statistics that can take back an answer.

@@ -15,6 +15,7 @@ import io.edgebid.dashboard.view.CityView.Route;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventAggregatorTest {
     private static final long NOW_MS = 1_000_000_000;
@@ -140,6 +141,26 @@ class EventAggregatorTest {
                 .extracting(Entry::phase, Entry::serviceGapMs)
                 .containsExactly(tuple(null, 40L), tuple("aborted", null));
         assertThat(createFeed(ALL).activity().serviceGapMs()).isEqualTo(new Percentiles(1, 40, 40, 40));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a `refused` event does not identify the `placed` event of the same request",
+            withExceptions = AssertionError.class)
+    void countsARequestThatIsRefusedAfterItsPlacementOnce() {
+        // The request began 8 ms before its placement and 12 ms before its refusal.
+        eventTimeMs -= 4;
+        fromSite = "a";
+        delay = "preparing";
+        recordPlacement("a", "task", "offload", "b");
+        eventTimeMs += 4;
+        delay = null;
+        recordEvent("a", EventType.PREPARATION_ABORTED, "task", "b", null, null, null);
+        recordRefusal("a", "task", "offload");
+
+        assertThat(createFeed(ALL).activity().total())
+                .extracting(Statistics::placedCount, Statistics::refusedCount)
+                .containsExactly(0L, 1L);
     }
 
     @Test

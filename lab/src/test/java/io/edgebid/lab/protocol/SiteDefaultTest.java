@@ -9,8 +9,10 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of a site's default of {@code on_origin_unreachable}. */
 class SiteDefaultTest extends AbstractUpdateTest {
@@ -24,12 +26,7 @@ class SiteDefaultTest extends AbstractUpdateTest {
         city.submitTask(ORIGIN, createTask("explicit").setOriginLeaseRequired(true));
         builder.limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5);
         city.advanceMillis(2000);
-        Site origin = city.getSimulation().getDirectory().getSite(ORIGIN);
-        SitePolicy policy = origin.policy().withOnOriginUnreachable(SitePolicy.OnOriginUnreachable.RETURN);
-        Directory changed = new Directory(
-                List.of(new Site(ORIGIN, origin.district(), origin.uplinkMbps(), origin.machines(), policy)));
-        city.listNodes(ORIGIN).forEach(node -> node.replaceDirectory(changed));
-        city.advanceMillis(4000);
+        changeDefaultToReturn();
 
         List<String> ids = List.of(TASK, "explicit", "later");
         ids.forEach(id -> putTask(createTask(id)));
@@ -39,5 +36,33 @@ class SiteDefaultTest extends AbstractUpdateTest {
         assertThat(ids)
                 .map(id -> city.getTask(ORIGIN, id).getSpec().getOriginLeaseRequired())
                 .containsExactly(false, false, true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: ledger format 4 does not record whether a task's value was the site's default",
+            withExceptions = AssertionError.class)
+    void defaultThatChangedBeforeTheUpgradeUpdatesNoTask() {
+        CityFixture.Builder builder =
+                CityFixture.builder().addSites(ORIGIN).limitLedgerFormat(ORIGIN, Formats.RELEASE_0_4);
+        city = builder.startCity();
+        city.submitTask(ORIGIN, createTask(TASK));
+        changeDefaultToReturn();
+        builder.limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5);
+        city.advanceMillis(2000);
+
+        putTask(createTask(TASK));
+        city.advanceMillis(5000);
+
+        assertExecutionSites(TASK, ORIGIN);
+    }
+
+    private void changeDefaultToReturn() {
+        Site origin = city.getSimulation().getDirectory().getSite(ORIGIN);
+        SitePolicy policy = origin.policy().withOnOriginUnreachable(SitePolicy.OnOriginUnreachable.RETURN);
+        Directory changed = new Directory(
+                List.of(new Site(ORIGIN, origin.district(), origin.uplinkMbps(), origin.machines(), policy)));
+        city.listNodes(ORIGIN).forEach(node -> node.replaceDirectory(changed));
+        city.advanceMillis(4000);
     }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stalled or slow disk delays no large checkpoint, not even those of its own machine's tasks. */
 class SlowDiskCheckpointTest extends AbstractCheckpointTest {
@@ -171,6 +172,20 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Known issue: a large state is committed before the third voter has written its file",
+            withExceptions = AssertionError.class)
+    void snapshotOfAVoterThatWasSlowBeforeTheFirstStatesHasEveryState() throws IOException {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
+        SimulatedNode slow = findFollower();
+        city.delaySyncs(slow, 3000);
+        List<String> taskIds = submitTasks(12, slow);
+        city.advanceMillis(6000);
+
+        assertCompleteRestore(slow, taskIds);
+    }
+
+    @Test
     void earlierStatesAreDeletedOnceTheSlowDiskHasRecovered() {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
         SimulatedNode slow = findFollower();
@@ -193,6 +208,11 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         city.delaySyncs(slow, 1500);
         city.advanceMillis(30_000);
         prepareBackup.accept(slow);
+        assertCompleteRestore(slow, taskIds);
+        return taskIds;
+    }
+
+    private void assertCompleteRestore(SimulatedNode slow, List<String> taskIds) throws IOException {
         slow.backUpDisk();
         city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
 
@@ -210,7 +230,6 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                                 .getInitialState()
                                 .size())
                         .isEqualTo(stateSize));
-        return taskIds;
     }
 
     @Test
