@@ -2,6 +2,8 @@ package io.edgebid.node.http;
 
 import io.edgebid.core.model.Timing;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
@@ -16,11 +18,14 @@ final class StallDetector {
     /** Between these the loop reads every connection. */
     private static final int BACKLOG_TICK_COUNT = 2;
 
+    private record Stall(long startNanos, long expiryTickCount) {}
+
+    /** Those whose backlog may be unread, oldest first. Each expires by itself, so none hides or extends another. */
+    private final Deque<Stall> stalls = new ArrayDeque<>();
+
     private boolean started;
     private long activityNanos;
-    private long stallStartNanos;
-    private long stallNanos;
-    private int remainingTickCount;
+    private long tickCount;
 
     /** Later calls have no effect. */
     void start(EventLoop loop) {
@@ -29,7 +34,8 @@ final class StallDetector {
             activityNanos = System.nanoTime();
             var _ = loop.scheduleWithFixedDelay(
                     () -> {
-                        remainingTickCount = Math.max(0, remainingTickCount - 1);
+                        tickCount++;
+                        stalls.removeIf(stall -> stall.expiryTickCount() <= tickCount);
                         recordActivity();
                     },
                     Timing.TICK_INTERVAL,
@@ -38,22 +44,20 @@ final class StallDetector {
         }
     }
 
-    /** Returns the start of the stall whose backlog the loop is reading now, if any. */
+    /** Returns the start of the earliest stall whose backlog the loop is reading now, if any. */
     OptionalLong findStallStart() {
         if (started) {
             recordActivity();
         }
-        return remainingTickCount > 0 ? OptionalLong.of(stallStartNanos) : OptionalLong.empty();
+        return stalls.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(stalls.getFirst().startNanos());
     }
 
     private void recordActivity() {
         long nowNanos = System.nanoTime();
-        long gapNanos = nowNanos - activityNanos;
-        // A short stall must not hide the long one whose backlog has caused it.
-        if (gapNanos >= MIN_STALL_NANOS && (remainingTickCount == 0 || gapNanos > stallNanos)) {
-            stallStartNanos = activityNanos;
-            stallNanos = gapNanos;
-            remainingTickCount = BACKLOG_TICK_COUNT;
+        if (nowNanos - activityNanos >= MIN_STALL_NANOS) {
+            stalls.add(new Stall(activityNanos, tickCount + BACKLOG_TICK_COUNT));
         }
         activityNanos = nowNanos;
     }
