@@ -22,7 +22,7 @@ final class InputClock extends ChannelInboundHandlerAdapter {
     /** A longer backlog may have filled the receive window, and its end has then waited in the client's kernel. */
     private static final int MAX_DATED_BACKLOG_BYTES = 16 << 10;
 
-    /** @param measured false if {@code nanos} is only the start of a stall */
+    /** @param measured false if {@code nanos} is only a lower bound */
     record Arrival(long nanos, boolean measured) {}
 
     private final StallDetector stalls;
@@ -30,6 +30,9 @@ final class InputClock extends ChannelInboundHandlerAdapter {
 
     /** The kernel's time before the latest read. Afterwards it could be that of data that the read did not return. */
     private long receiptNanos;
+
+    /** The input that has not been passed on arrived after this time, since a read had emptied the socket then. */
+    private long minArrivalNanos = Long.MIN_VALUE;
 
     private OptionalLong stallStartNanos = OptionalLong.empty();
     private long backlogBytes;
@@ -83,11 +86,9 @@ final class InputClock extends ChannelInboundHandlerAdapter {
         ByteBuf input = (ByteBuf) message;
         queuedBytes -= input.readableBytes();
         if (stallStartNanos.isPresent()) {
-            Arrival earliest = new Arrival(Math.min(receiptNanos, stallStartNanos.getAsLong()), false);
-            if (!socketEmptied
-                    || queuedBytes > 0
-                    || backlogBytes > MAX_DATED_BACKLOG_BYTES
-                    || !(channel instanceof EpollSocketChannel)) {
+            long earliestNanos = Math.max(stallStartNanos.getAsLong(), minArrivalNanos);
+            Arrival earliest = new Arrival(Math.min(receiptNanos, earliestNanos), false);
+            if (!hasReadWholeBacklog() || !(channel instanceof EpollSocketChannel)) {
                 forwardInput(context, input, earliest);
                 return;
             }
@@ -96,11 +97,18 @@ final class InputClock extends ChannelInboundHandlerAdapter {
         forwardInput(context, input, new Arrival(receiptNanos, true));
     }
 
+    /** Returns whether the latest read left no input in either kernel, and none is queued for the handshake's turn. */
+    private boolean hasReadWholeBacklog() {
+        return socketEmptied && queuedBytes == 0 && backlogBytes <= MAX_DATED_BACKLOG_BYTES;
+    }
+
     /** Netty calls nothing but the buffer allocator before a read. */
     @SuppressWarnings("deprecation")
     private final class ReadObserver extends RecvByteBufAllocator.DelegatingHandle
             implements RecvByteBufAllocator.ExtendedHandle {
         private long nextReceiptNanos;
+        private long readStartNanos;
+        private long previousReadStartNanos;
 
         ReadObserver(RecvByteBufAllocator.ExtendedHandle delegate) {
             super(delegate);
@@ -109,7 +117,8 @@ final class InputClock extends ChannelInboundHandlerAdapter {
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
             // In this order, a pause between the two calls makes the input look older, and never younger.
-            nextReceiptNanos = System.nanoTime() - readIdleNanos();
+            readStartNanos = System.nanoTime();
+            nextReceiptNanos = readStartNanos - readIdleNanos();
             return super.allocate(allocator);
         }
 
@@ -117,6 +126,10 @@ final class InputClock extends ChannelInboundHandlerAdapter {
         public void lastBytesRead(int length) {
             super.lastBytesRead(length);
             if (length > 0) {
+                if (hasReadWholeBacklog()) {
+                    minArrivalNanos = previousReadStartNanos;
+                }
+                previousReadStartNanos = readStartNanos;
                 OptionalLong currentStall = stalls.findStallStart();
                 backlogBytes = length + (currentStall.equals(stallStartNanos) ? backlogBytes : 0);
                 stallStartNanos = currentStall;

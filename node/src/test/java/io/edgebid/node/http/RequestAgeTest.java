@@ -145,6 +145,24 @@ class RequestAgeTest {
         }
     }
 
+    /** As the requests that follow a handshake which the stall has delayed. */
+    @Test
+    void requestsThatArriveAfterTheirConnectionsBacklogWasReadAreNew() throws Exception {
+        try (TestServer server = new TestServer(ApiServer.Limits.DEFAULT);
+                TestConnection connection = server.openConnection()) {
+            connection.sendText(OFFLOAD).readResponse();
+            CompletableFuture<Boolean> stall = server.blockLoop();
+            connection.sendText(OFFLOAD);
+            Thread.sleep(Duration.ofNanos(Timing.REQUEST_TIMEOUT));
+            stall.complete(true);
+            connection.readResponse();
+
+            connection.sendText(OFFLOAD + OFFLOAD).readResponse();
+
+            assertThat(server.requests.get(2).getAgeNanos()).isLessThan(Timing.REQUEST_TIMEOUT);
+        }
+    }
+
     @Test
     void pipelinedTlsRequestKeepsItsAgeWhileItsLastByteIsWithheld() throws Exception {
         try (TestServer server = new TestServer(ApiServer.Limits.DEFAULT);
