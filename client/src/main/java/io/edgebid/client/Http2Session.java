@@ -270,10 +270,12 @@ final class Http2Session extends Http2EventAdapter {
     /**
      * Leaves the stream open on a live connection: the node answers every request, and treats many resets as an attack.
      * A power loss closes no connection, so a silent one is replaced. The error code makes a paused node drop its input.
+     * One that has had no response is replaced too: its node may have no earlier send time with which to date a late request.
      */
     private void abandonExchange(Exchange exchange) {
         waitingExchanges.remove(exchange);
-        if (lastReadNanos - exchange.startNanos < 0 && channel.isActive() && !connection.goAwaySent()) {
+        boolean live = reused && lastReadNanos - exchange.startNanos >= 0;
+        if (!live && channel.isActive() && !connection.goAwaySent()) {
             var _ = codec.goAway(
                     codecContext, 0, Http2Error.CANCEL.code(), Unpooled.EMPTY_BUFFER, codecContext.newPromise());
             var _ = channel.close();

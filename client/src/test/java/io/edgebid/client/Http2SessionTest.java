@@ -9,6 +9,8 @@ import io.edgebid.client.Http2StubNode.Exchange;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
@@ -124,6 +126,22 @@ class Http2SessionTest {
                 .as("before the 1 s for which other attempts stay open")
                 .succeedsWithin(Duration.ofMillis(900))
                 .isInstanceOf(SocketException.class);
+    }
+
+    /** Over TLS, the node's first settings arrive after the first request was written, even if that is lost. */
+    @Test
+    void closesAConnectionThatHasReceivedOnlySettingsWhenItsCancelFails() throws InterruptedException {
+        var cancel = createClient(first).cancelTask("a");
+        Channel connection = first.takeRequest().getConnection();
+        connection
+                .writeAndFlush(new DefaultHttp2SettingsFrame(new Http2Settings()))
+                .sync();
+
+        assertThat(cancel.handle((_, cause) -> cause).join()).isNotNull();
+
+        assertThat(connection.closeFuture().await(5_000))
+                .as("the connection is closed")
+                .isTrue();
     }
 
     private Channel openConnection(SiteClient client) throws InterruptedException {
