@@ -1,23 +1,30 @@
-# A slow restart of a whole site made its holds overdue
+# Open: a slow restart of a whole site makes its holds overdue
 
 **Found by** a model that ran `bench` on 360 processes, and killed a site at a burst's peak.
 
 **How it showed.** Three `hold_overdue` violations. The site's nodes took 9 s to start, and released those holds 0.1 s after they had a quorum. Nothing was admitted before.
 
-**Cause.** Both checkers gave a restarted node 5 s, since the record did not say when it was up. A start takes as long as the host's load makes it.
+**Cause.** The checker gives a restarted node 5 s, since the record does not say when it is up. A node joins its site only after its warm-up, which has no time limit and
+waits longer for the compiler on a busy host. With 12 nodes on 4 cores, three restarted nodes reached their warm-up after 5 s, and spent 35 to 38 s in it.
 
-**What failed.** We first tried to start faster. Three nodes with one hold were restarted on 2 cores, beside three idle nodes (one run each):
+**Why it is open.** No protocol can release a hold while no process serves, so either side of the 5 s must change. We tried both.
 
-| Warm-up | Restart to the last node's start | From there to the release | Old checker |
+*A faster start.* Three nodes with one hold were restarted on 2 cores, beside three idle nodes (one run each):
+
+| Warm-up | Restart to the last node's start | From there to the release | Checker |
 |---|---|---|---|
 | As released | 24.5 s | 0.3 s | `hold_overdue` |
 | Without any of its rounds | 8.3 s | 0.6 s | `hold_overdue` |
 
-So no limit on the warm-up meets 5 s on a busy host, and no protocol releases a hold while no process serves. The warm-up stays, since a node without it meets its first burst uncompiled.
+So a limit on the warm-up alone does not meet 5 s on such a host, and the node would meet its first burst uncompiled. We did not measure that cost.
 
-**Fix.** A node writes `node_started` into its record just before it joins its site. Both checkers count it as down until then, if that is later than the 5 s. A hold still has 3 s from there.
-A node that never starts gets no more time. Both runs above pass, and fail again with those lines deleted.
+*A wider rule, which we undid.* A node wrote a `node_started` line into its record, and both checkers counted it as down until then. Both runs passed.
+A model that read the change found that it weakened `hold_overdue` and `answer_deadline`:
 
-**Tests.** `HoldExpiryCheckTest.requiresExpirySoonAfterSlowlyRestartedNodesHaveStarted` and `slowStartAtAnotherSiteExcusesNoHold`.
+- It had no upper bound, so it accepted any slow start.
+- It excused the 16 s of warm-up, which the product chooses to spend. A checker may excuse only what no protocol can avoid.
+- The line was not tied to its restart. If a restarted process died before writing it, the line of a later process extended the first outage.
 
-**Cost.** `bench` no longer fails for a slow start as such, which no promise bounds. On a starved host the warm-up is two thirds of a restart.
+The checkers have their 5 s again, so such a run still exits with 1.
+
+**Test.** `HoldExpiryCheckTest.acceptsExpiryAsSoonAsSlowlyStartedNodesHaveAQuorum`, which is expected to fail.

@@ -19,7 +19,7 @@ BACKGROUND_CAUSES = ("watermark", "return", "drain")
 # A larger error would hide an overlap as long as a handover.
 MAX_CLOCK_ERROR_US = 20_000
 MAX_BATCH_US = 1_000
-# A restarted voter counts as down until its site commits again: for at most this time, or until its recorded start.
+# A restarted voter counts as down until its site commits again, for at most this time.
 MAX_STARTUP_US = 5 * SECOND_US
 # A leader learns within this time that a worker has loaded a model.
 MODEL_REPORT_US = SECOND_US // 2
@@ -62,7 +62,6 @@ class BenchChecker:
         self.repairs = [line for line in history if line["op"] in UNDONE_BY.values()]
         self.faults = [line | {"end_us": max(self._find_repair_us(line, machine) for machine in line["machines"] or [None])}
                        for line in history if line["op"] in UNDONE_BY]
-        self.node_starts = [line for line in itertools.chain(*record.execution_files.values()) if line["event"] == "node_started"]
         self.quorum_outages = {site: list(self._list_quorum_outages(site)) for site in record.city.machines}
         self.model_lines = group_by(
             sorted((line for line in itertools.chain(*record.execution_files.values()) if line["event"].startswith("model_")),
@@ -126,9 +125,7 @@ class BenchChecker:
             for voter in sorted(fault["machines"])[:3 if fault["machine"] == "all" else 1]:
                 end_us = self._find_repair_us(fault, voter)
                 if fault["op"] == "kill":
-                    started_us = min((line["time_us"] for line in self.node_starts if (line["site"], line["machine"]) == (site, voter)
-                                      and line["time_us"] > fault["scheduled_us"]), default=0)
-                    end_us = min([max(end_us + MAX_STARTUP_US, started_us),
+                    end_us = min([end_us + MAX_STARTUP_US,
                                   *(line["time_us"] for line in self.record.ledgers.get(site, ()) if line["time_us"] > end_us)])
                 changes += [(fault["scheduled_us"], voter, 1, fault["op"] == "kill"), (end_us, voter, -1, False)]
         fault_counts, killed_voters = collections.Counter(), set()

@@ -8,7 +8,7 @@ from city import RESOURCES
 from records import HOLD_LIMIT_US, STEP_PERIOD_US, compute_percentiles
 
 EXECUTION_KEYS = {"start": {"task", "site", "machine", "fencing_token"}, "step": set(), "stop": {"task", "reason"},
-                  "ready": {"task"}, "completed": {"task"}, "node_started": {"site", "machine"},
+                  "ready": {"task"}, "completed": {"task"},
                   **dict.fromkeys(("model_loading", "model_loaded", "model_unloaded"), {"site", "machine", "model", "memory_mib"})}
 STOP_REASONS = {"suspended", "completed", "cancelled", "shutdown", "lease_expired"}
 LEDGER_KEYS = {"time_us", "log_index", "event", "id", "task", "machine", *RESOURCES}

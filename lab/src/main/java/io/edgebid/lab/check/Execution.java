@@ -58,7 +58,7 @@ public record Execution(
                     readyUsByTask.remove(line.task());
                     completedUsByTask.remove(line.task());
                 }
-                case MODEL_LOADING, MODEL_LOADED, MODEL_UNLOADED, NODE_STARTED -> {}
+                case MODEL_LOADING, MODEL_LOADED, MODEL_UNLOADED -> {}
             }
         }
         for (List<ExecutionLine> starts : startsByTask.values()) {

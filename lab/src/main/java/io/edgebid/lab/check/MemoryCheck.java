@@ -73,7 +73,7 @@ record MemoryCheck(RunIndex run, Consumer<Violation> violations) {
                     checkMachine(machine, line);
                 }
                 case MODEL_UNLOADED -> machine.removeModel(line);
-                case STEP, COMPLETED, MODEL_LOADED, NODE_STARTED -> {}
+                case STEP, COMPLETED, MODEL_LOADED -> {}
             }
         }
     }

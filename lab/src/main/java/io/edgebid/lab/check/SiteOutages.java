@@ -8,7 +8,6 @@ import io.edgebid.core.model.Site;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.record.RunRecord;
-import io.edgebid.lab.recorder.ExecutionLine;
 import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
@@ -30,7 +29,7 @@ import java.util.stream.LongStream;
 
 /** When each machine of one site was down or cut off, and when that left the site without a quorum. */
 final class SiteOutages {
-    /** A restarted process counts as down for this long, or until its recorded start if that is later. */
+    /** The record does not say when a restarted process is up, so it counts as down for at most this long. */
     private static final long MAX_STARTUP_US = 5_000_000;
     /** Entries that were committed just before a fault may be applied this much later. */
     static final long MAX_APPLY_DELAY_US = 500_000;
@@ -39,8 +38,12 @@ final class SiteOutages {
     private final List<MachineOutage> machineOutages = new ArrayList<>();
     private final List<Outage> quorumOutages = new ArrayList<>();
 
-    /** {@code process} is the lowest machine of the process that failed. It takes part in its site again by {@code rejoinUs}. */
-    record MachineOutage(int machine, int process, boolean isVoter, boolean isCrash, Outage outage, long rejoinUs) {}
+    /** {@code process} is the lowest machine of the process that failed. */
+    record MachineOutage(int machine, int process, boolean isVoter, boolean isCrash, Outage outage) {
+        long getRejoinUs() {
+            return Math.min(Interval.NEVER, outage.endUs() + (isCrash ? MAX_STARTUP_US : 0));
+        }
+    }
 
     /** {@code faults} are those of the whole city, in order of application. */
     SiteOutages(CitySite site, List<HistoryLine> faults, RunRecord record) {
@@ -56,10 +59,8 @@ final class SiteOutages {
                             ? new Outage(line.scheduledUs(), Outage.getAppliedUs(line), Outage.getAppliedUs(line))
                             : Outage.of(faults, index, later -> isRepair(later, fault, machine));
                     boolean isCrash = fault instanceof Kill || fault instanceof Restart;
-                    int process = getProcess(line, fault, machine);
-                    long rejoinUs = isCrash ? findRejoinUs(record, site.id(), process, outage) : outage.endUs();
                     machineOutages.add(new MachineOutage(
-                            machine, process, isVoter(line, fault, machine), isCrash, outage, rejoinUs));
+                            machine, getProcess(line, fault, machine), isVoter(line, fault, machine), isCrash, outage));
                 }
             }
         }
@@ -79,18 +80,6 @@ final class SiteOutages {
 
     List<Outage> getQuorumOutages() {
         return quorumOutages;
-    }
-
-    /** A process that never records its start gets no more time. That line is the first of its log. */
-    private static long findRejoinUs(RunRecord record, String site, int process, Outage crash) {
-        long startedUs = record.executionLogs().stream()
-                .flatMap(log -> log.stream().limit(1))
-                .filter(line -> line.equals(ExecutionLine.ofNodeStart(line.timeUs(), site, process)))
-                .mapToLong(ExecutionLine::timeUs)
-                .filter(timeUs -> timeUs > crash.scheduledUs())
-                .min()
-                .orElse(Long.MIN_VALUE);
-        return Math.clamp(crash.endUs() + MAX_STARTUP_US, startedUs, Interval.NEVER);
     }
 
     private List<Integer> listMachines(HistoryLine line, MachineFault fault) {
@@ -154,7 +143,7 @@ final class SiteOutages {
         List<MachineOutage> voterOutages =
                 machineOutages.stream().filter(MachineOutage::isVoter).toList();
         long[] boundariesUs = voterOutages.stream()
-                .flatMapToLong(voter -> LongStream.of(voter.outage().scheduledUs(), voter.rejoinUs()))
+                .flatMapToLong(voter -> LongStream.of(voter.outage().scheduledUs(), voter.getRejoinUs()))
                 .distinct()
                 .sorted()
                 .toArray();
@@ -165,7 +154,7 @@ final class SiteOutages {
             long appliedUs = startUs;
             Set<Integer> missingVoters = new HashSet<>();
             for (MachineOutage voter : voterOutages) {
-                if (voter.outage().scheduledUs() <= startUs && startUs < voter.rejoinUs()) {
+                if (voter.outage().scheduledUs() <= startUs && startUs < voter.getRejoinUs()) {
                     appliedUs = Math.max(appliedUs, voter.outage().appliedUs());
                     missingVoters.add(voter.machine());
                     if (voter.isCrash()) {

@@ -6,7 +6,6 @@ import io.edgebid.lab.emulation.EmulationFiles;
 import io.edgebid.lab.emulation.LinkEmulator;
 import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.recorder.ClockReading;
-import io.edgebid.lab.recorder.ExecutionLine;
 import io.edgebid.lab.recorder.RecordFiles;
 import io.edgebid.lab.recorder.RunRecorder;
 import io.edgebid.lab.recorder.UnixClock;
@@ -24,7 +23,6 @@ import io.edgebid.node.transport.Transport;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Implements the keys {@code emulation}, {@code record_directory} and {@code negotiation.addressing} of a node's configuration.
@@ -39,7 +37,6 @@ public final class BenchmarkPlugin implements NodePlugin {
     private final NodeId id;
     private final EventLoop loop;
     private final UnixClock clock;
-    private @Nullable RecordFiles files;
 
     /** Registered in META-INF/services. */
     public static final class Provider implements NodePlugin.Factory {
@@ -71,8 +68,8 @@ public final class BenchmarkPlugin implements NodePlugin {
         if (emulation == null) {
             return LinkInterceptor.NONE;
         }
-        return new LinkEmulator(
-                id, loop, new EmulationFiles(config.resolvePath(emulation.directory())), emulation.sharedClock());
+        EmulationFiles files = new EmulationFiles(config.resolvePath(emulation.directory()));
+        return new LinkEmulator(id, loop, files, emulation.sharedClock());
     }
 
     @Override
@@ -81,21 +78,13 @@ public final class BenchmarkPlugin implements NodePlugin {
         if (directory == null) {
             return NodePlugin.super.createObserver();
         }
-        files = new RecordFiles(config.resolvePath(directory), id, readUnixMicros());
+        RecordFiles files = new RecordFiles(config.resolvePath(directory), id, readUnixMicros());
         return new RunRecorder(id.site(), loop, clock::toUnixMicros, files);
     }
 
     @Override
     public NodeObserver createWarmUpObserver(String site, EventLoop warmUpLoop) {
         return new RunRecorder(site, warmUpLoop, Timing::toMicros, new RecordFiles());
-    }
-
-    @Override
-    public void onNodeStarted() {
-        if (files != null) {
-
-            files.writeExecution(ExecutionLine.ofNodeStart(readUnixMicros(), id.site(), id.index()));
-        }
     }
 
     @Override

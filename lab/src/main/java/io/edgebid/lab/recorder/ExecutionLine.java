@@ -5,8 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of an execution file. A step has only its time. The other events of an execution have {@code task} and
  * {@code origin}; a start adds its location and token, and a stop its {@code reason}. The events of a model have {@code
- * site}, {@code machine}, {@code model} and {@code memoryMib}. A node's start has its {@code site}, and its index as {@code machine}.
- * In a scenario's city, that is its lowest machine.
+ * site}, {@code machine}, {@code model} and {@code memoryMib}.
  *
  * <p>A step is written at least every 200 ms in which all started tasks worked. A preparation is not an execution, and
  * a one-task command has no model events. A process that fails stops with the reason {@code shutdown}, and what it does
@@ -41,10 +40,6 @@ public record ExecutionLine(
         return new ExecutionLine(timeUs, event, null, null, site, machine, null, null, model, memoryMib);
     }
 
-    public static ExecutionLine ofNodeStart(long timeUs, String site, int machine) {
-        return new ExecutionLine(timeUs, Event.NODE_STARTED, null, null, site, machine, null, null);
-    }
-
     /** {@code STEP} means that every task started and not stopped in this file did work. */
     public enum Event {
         START,
@@ -55,9 +50,7 @@ public record ExecutionLine(
         STOP,
         MODEL_LOADING,
         MODEL_LOADED,
-        MODEL_UNLOADED,
-        /** The process has finished its warm-up, and joins its site. Only a real process writes it. */
-        NODE_STARTED;
+        MODEL_UNLOADED;
 
         public boolean isModelEvent() {
             return this == MODEL_LOADING || this == MODEL_LOADED || this == MODEL_UNLOADED;

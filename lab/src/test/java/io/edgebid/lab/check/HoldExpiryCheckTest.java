@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HoldExpiryCheckTest extends CheckerFixture {
     @Test
@@ -144,24 +145,15 @@ class HoldExpiryCheckTest extends CheckerFixture {
         assertNoViolation();
     }
 
-    /** The nodes are restarted at 5.5 s. A start before the crash is that of an earlier process. */
-    @ParameterizedTest
-    @CsvSource({"14500, 14600,", "14500, 17500,", "14500, 17501, HOLD_OVERDUE", "100, 13501, HOLD_OVERDUE"})
-    void requiresExpirySoonAfterSlowlyRestartedNodesHaveStarted(long startedMs, long releaseMs, Rule expectedRule) {
-        record.addHold("a", HOST, 1000, releaseMs);
-        for (int machine = 0; machine < 3; machine++) {
-            record.addCrash(HOST, machine, 1500, 5500).addNodeStart(HOST, machine, startedMs);
-        }
-        assertBrokenRule(expectedRule);
-    }
-
+    /** A fix must put the times at which the nodes are up into the record. A longer allowance would only loosen the rule. */
     @Test
-    void slowStartAtAnotherSiteExcusesNoHold() {
+    @ExpectedToFail(value = "A record does not show when a restarted node is up", withExceptions = AssertionError.class)
+    void acceptsExpiryAsSoonAsSlowlyStartedNodesHaveAQuorum() {
         record.addHold("a", HOST, 1000, 14_600);
         for (int machine = 0; machine < 3; machine++) {
-            record.addCrash(HOST, machine, 1500, 5500).addNodeStart(ORIGIN, machine, 14_500);
+            record.addCrash(HOST, machine, 1500, 5500);
         }
-        assertBrokenRules(Rule.HOLD_OVERDUE);
+        assertNoViolation();
     }
 
     @Test

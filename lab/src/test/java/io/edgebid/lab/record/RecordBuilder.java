@@ -272,10 +272,6 @@ public final class RecordBuilder {
         return insertLine(new ExecutionLine(timeMs * 1000, event, start.task(), null, null, null, null, null));
     }
 
-    public RecordBuilder addNodeStart(String site, int machine, long timeMs) {
-        return addEmptyLog().insertLine(ExecutionLine.ofNodeStart(timeMs * 1000, site, machine));
-    }
-
     /** Starts the log of a process that runs no task. */
     public RecordBuilder addEmptyLog() {
         executionLogs.add(new ArrayList<>());

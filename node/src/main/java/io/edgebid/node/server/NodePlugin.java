@@ -61,8 +61,5 @@ public interface NodePlugin {
         return new NodeObserver() {};
     }
 
-    /** Runs on the node's event loop after the warm-up, just before the node joins its site. */
-    default void onNodeStarted() {}
-
     default void addRoutes(ApiServer server, NodeService service, Transport transport) {}
 }

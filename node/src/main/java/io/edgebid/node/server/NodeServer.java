@@ -161,7 +161,6 @@ public final class NodeServer {
         loop.execute(() -> {
             labelLogLines();
             transport.keepConnected(List.of());
-            plugin.onNodeStarted();
             node.start();
             systemd.start(() -> node.getStatus().ready());
             peerListener.config().setAutoRead(true);
