@@ -20,6 +20,8 @@ The client's sockets now have `SO_LINGER` 0, so a close or the end of the proces
 `Http2SessionTest.resetsASilentConnectionAsSoonAsItsCancelFails` fails without either.
 
 **What stays.** Another client's request can still arrive that late. Without a send time, a node cannot tell it from a new one. With one, 3 s after 150 s of idleness are within
-the 2% that two clocks may drift, so rejecting it would also reject every request of a slow clock. A case of `ArrivalEstimatorTest` is expected to fail.
+the 2% that two clocks may drift, so rejecting it would also reject every request of a slow clock.
+`DelayedCancelTest` shows it with an HTTP/1.1 client that has closed its connection in order, and is expected to fail.
+Untried: a node could check that the client still listens before it executes a cancel. A FIN alone does not show that, since a client may half-close.
 
 **Cost.** A node that is silent from an attempt to its call's deadline loses the connection 1 s earlier, and needs a new handshake.

@@ -123,9 +123,10 @@ class RestoreTest {
         long minToken = computeRestartToken();
         city.listNodes(RESTORED).forEach(node -> node.restart(DiskState.INTACT));
         voter.restoreBackup();
+        double deadlineMillis = city.getTimeMillis() + 15_000;
         city.runUntil(() -> city.getSimulation().findLeader(RESTORED).isPresent(), 15_000);
         long maxToken = computeRestartToken();
-        city.advanceMillis(15_000);
+        city.advanceMillis(deadlineMillis - city.getTimeMillis());
 
         assertThat(city.getTask(RESTORED, "later").getFencingToken())
                 .as("the first token of a restart, which is half that of a restore")

@@ -208,7 +208,7 @@ class RollbackTest extends AbstractRepairTest {
                 return false;
             }
             Frame.Builder frame = sent.frame().toBuilder();
-            frame.getEnvelopeBuilder().clearUncheckedPositions();
+            frame.getEnvelopeBuilder().clearPosition().clearUncheckedPositions();
             city.getSimulation()
                     .getNetwork()
                     .deliverFrame(new Transmission(sent.sender(), sent.receiver(), frame.build()));

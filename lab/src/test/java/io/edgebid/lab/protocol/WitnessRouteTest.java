@@ -106,6 +106,19 @@ class WitnessRouteTest extends AbstractCheckpointTest {
         assertNoStateLost(TASK);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10_000})
+    void stateSurvivesARestartOfTheOriginDuringAFailoverOfEveryWitness(int millisBeforeFailover) {
+        startTaskAndFindFirstWitness();
+        shutDownHostWithoutOrigin();
+        city.advanceMillis(millisBeforeFailover);
+        WITNESSES.forEach(witness -> city.getLeader(witness).kill());
+
+        awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
+
+        assertNoStateLost(TASK);
+    }
+
     @Test
     void periodicStateOfALostHostSurvivesARestartOfEveryWitnessAndIsThenDeleted() {
         startTaskAndFindFirstWitness();

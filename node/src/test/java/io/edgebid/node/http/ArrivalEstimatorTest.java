@@ -4,7 +4,6 @@ import static io.edgebid.core.model.Timing.fromMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArrivalEstimatorTest {
     private final ArrivalEstimator estimator = new ArrivalEstimator();
@@ -25,17 +24,6 @@ class ArrivalEstimatorTest {
 
             assertThat(estimator.estimateArrivalNanos(981L * second)).isEqualTo(fromMillis(1_000.0 * second));
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "After an idle period, a delay in the network looks like the drift of the client's clock",
-            withExceptions = AssertionError.class)
-    void datesARequestThatACutHasDelayedOnAnIdleConnection() {
-        estimator.recordRequest(0, 0);
-        estimator.recordRequest(150_000, fromMillis(153_000));
-
-        assertThat(estimator.estimateArrivalNanos(150_000)).isLessThan(fromMillis(151_000));
     }
 
     @Test
