@@ -179,6 +179,21 @@ class EventAggregatorTest {
         assertThat(createFeed(ALL).activity().total().placedCount()).isEqualTo(2);
     }
 
+    /** Such a site never sets {@code automatic}. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a site below ledger format 5 does not mark its retries",
+            withExceptions = AssertionError.class)
+    void countsNoRetryAtASiteOfAnOlderFormatAsARequest() {
+        delay = "preparing";
+        recordPlacement("a", "task", "offload", "b");
+        recordEvent("a", EventType.PREPARATION_ABORTED, "task", "b", null, null, null);
+        recordRefusal("a", "task", "offload");
+        recordPlacement("a", "task", "offload", "c");
+
+        assertThat(createFeed(ALL).activity().total()).isEqualTo(new Statistics(1, 0, 8, 8, 8));
+    }
+
     @Test
     void countsNoRetryAfterItsSourceHasResumed() {
         delay = "preparing";
