@@ -30,11 +30,10 @@ final class SiteMetrics {
                 "resource");
         addGauges(
                 "tasks",
-                "Tasks that were submitted to this site and have not ended.",
+                "Tasks that were submitted to this site and have not ended, except while their placement is being answered.",
                 (site, sink) -> {
-                    int pendingCount = site.view().getPendingTaskCount();
-                    sink.call(site.placedTaskCount() + site.pendingTaskCount() - pendingCount, "placed");
-                    sink.call(pendingCount, "pending");
+                    sink.call(site.placedTaskCount(), "placed");
+                    sink.call(site.pendingTaskCount(), "pending");
                 },
                 "state");
         addGauge(

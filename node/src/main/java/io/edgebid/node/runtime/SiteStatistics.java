@@ -1,5 +1,7 @@
 package io.edgebid.node.runtime;
 
+import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.ReservationTable;
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
  * What a leader measures in its committed ledger for the metrics.
  *
  * @param maxSlotRatio the committed and held slots over the declared ones, on the machine where that is highest
- * @param assignedTaskCount the placed tasks, and the ended ones that may still be stopping
+ * @param assignedTaskCount the tasks that have a placement, including ended ones that may still be stopping
+ * @param pendingTaskCount without the tasks whose request is open, of which a busy site always has some
  * @param oldestHoldAgeSeconds infinite for a hold of unknown age, as after a restart
  */
 public record SiteStatistics(
@@ -58,21 +61,25 @@ public record SiteStatistics(
                     Math.max(maxSlotRatio, computeRatio(reserved.acceleratorSlots(), machine.acceleratorSlots()));
             maxMemoryRatio = Math.max(maxMemoryRatio, computeRatio(reserved.memoryMib(), machine.memoryMib()));
         }
-        int liveTaskCount = 0;
-        int stoppingTaskCount = 0;
+        int assignedTaskCount = 0;
+        int placedTaskCount = 0;
+        int pendingTaskCount = 0;
         for (TaskRecord task : ledger.getTasks().viewAll()) {
-            liveTaskCount += TaskTable.hasEnded(task) ? 0 : 1;
-            stoppingTaskCount += TaskTable.hasEnded(task) && task.hasPlacement() ? 1 : 0;
+            assignedTaskCount += task.hasPlacement() ? 1 : 0;
+            if (!TaskTable.hasEnded(task) && !task.hasRequest()) {
+                boolean pending = TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_PENDING;
+                placedTaskCount += pending ? 0 : 1;
+                pendingTaskCount += pending ? 1 : 0;
+            }
         }
-        int pendingTaskCount = ledger.getTasks().listPending().size();
         Capacity capacity = ledger.getCapacity();
         return new SiteStatistics(
                 view,
                 maxSlotRatio,
                 maxMemoryRatio,
                 computeRatio(capacity.getReserved().uplinkMbps(), site.uplinkMbps()),
-                liveTaskCount - pendingTaskCount + stoppingTaskCount,
-                liveTaskCount - pendingTaskCount,
+                assignedTaskCount,
+                placedTaskCount,
                 pendingTaskCount,
                 reservations.getHoldCount(),
                 measureOldestHoldAge(reservations, nowNanos),

@@ -14,7 +14,7 @@ class SiteMetricsTest {
     void exportsTheCountsOfTheSiteStatus() {
         MetricRegistry registry = new MetricRegistry(new NodeId("a", 0));
         SiteView view = SiteView.newBuilder()
-                .setPendingTaskCount(7)
+                .setPendingTaskCount(20)
                 .setFailingTaskCount(6)
                 .setUnreachableTaskCount(2)
                 .setDelayedMoveCount(3)
@@ -23,8 +23,8 @@ class SiteMetricsTest {
                 .setQuarantinedSlotCount(5)
                 .putWarmRoom("detector", 8)
                 .build();
-        // Twelve tasks are assigned, of which two have ended and six are pending in a crash loop. One is unassigned.
-        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 12, 10, 1, 0, 0, 0, 0));
+        // The view also counts the pending tasks whose request is open or not yet committed.
+        new SiteMetrics(registry).setStatistics(new SiteStatistics(view, 0, 0, 0, 12, 4, 7, 0, 0, 0, 0));
 
         assertThat(new String(registry.formatMetrics(), UTF_8)
                         .replaceAll("node=\"0\",site=\"a\",?", "")

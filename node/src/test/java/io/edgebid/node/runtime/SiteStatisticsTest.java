@@ -1,5 +1,6 @@
 package io.edgebid.node.runtime;
 
+import io.edgebid.core.proto.OpenRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.ledger.Ledger;
@@ -80,6 +81,29 @@ class SiteStatisticsTest {
 
         ledger.apply(LedgerRecord.newBuilder().setPutTask(task.clearPlacement()).build(), 0);
         assertThat(measureLedger(0).assignedTaskCount()).isZero();
+    }
+
+    @Test
+    void countsATaskAsPendingOnlyOnceItsRequestIsAnswered() {
+        TaskRecord.Builder task = TaskRecord.newBuilder()
+                .setSpec(TaskSpec.newBuilder().setId("t"))
+                .setState(TaskState.TASK_STATE_RUNNING)
+                .setPlacement(Placement.newBuilder().setSite("b"))
+                .setRequest(OpenRequest.newBuilder().setIdempotencyKey("key"));
+
+        assertThat(countTasksAfter(task)).containsExactly(1, 0, 0);
+        assertThat(countTasksAfter(task.clearRequest())).containsExactly(1, 0, 1);
+        task.getPlacementBuilder().setConfirmed(true);
+        assertThat(countTasksAfter(task)).containsExactly(1, 1, 0);
+        assertThat(countTasksAfter(task.clearPlacement().setState(TaskState.TASK_STATE_PENDING)))
+                .containsExactly(0, 0, 1);
+    }
+
+    /** Returns the counts of assigned, placed and pending tasks. */
+    private List<Integer> countTasksAfter(TaskRecord.Builder task) {
+        ledger.apply(LedgerRecord.newBuilder().setPutTask(task).build(), 0);
+        SiteStatistics statistics = measureLedger(0);
+        return List.of(statistics.assignedTaskCount(), statistics.placedTaskCount(), statistics.pendingTaskCount());
     }
 
     private SiteStatistics measureLedger(double nowMs) {
