@@ -40,8 +40,10 @@ class FailingPreparationTest extends AbstractUpdateTest {
         for (String site : List.of(ORIGIN, HOST, SPARE)) {
             city.getNode(site, WORKER)
                     .getProcessModel()
-                    .setPreparationFailures(assignment ->
-                            assignment.getSpec().getModel().equals("broken") ? Timing.fromMillis(70_000) : Long.MAX_VALUE);
+                    .setPreparationFailures(
+                            assignment -> assignment.getSpec().getModel().equals("broken")
+                                    ? Timing.fromMillis(70_000)
+                                    : Long.MAX_VALUE);
         }
         stallPreparations(80_000);
         assertThat(putTask(brokenVersion).getPreparing()).isTrue();

@@ -1,10 +1,9 @@
 package io.edgebid.node.runtime;
 
-import io.edgebid.core.proto.TaskState;
-import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
@@ -14,6 +13,7 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskState;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

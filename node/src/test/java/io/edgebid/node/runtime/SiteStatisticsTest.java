@@ -1,6 +1,5 @@
 package io.edgebid.node.runtime;
 
-import io.edgebid.core.proto.OpenRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.ledger.Ledger;
@@ -8,6 +7,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
