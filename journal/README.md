@@ -112,6 +112,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The chat gateway ignored a client that had closed its sending direction](bug-chat-gateway-half-close.md)
 - [A chat message with a camera's id failed that camera](bug-chat-message-fails-camera.md)
 - [The chat example lost the tokens of split characters](bug-chat-multibyte-tokens.md)
+- [The Java client kept a new connection whose first request might still arrive](bug-client-keeps-unanswered-connection.md)
+- [The client preferred a silent node to those that had refused a request](bug-client-selects-silent-node.md)
 - [The Java client's request arrived after its call had failed](bug-client-sends-after-failure.md)
 - [A busy task's own port was taken for a proxy's](bug-closed-descriptor-hides-port.md)
 - [A task with a closed port stayed `ready`](bug-closed-port-stays-ready.md)
@@ -142,20 +144,24 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Making room and shedding undid each other](bug-evictions-in-vain.md)
 - [A resumed node executed requests of any age](bug-expired-requests.md)
 - [A voter with a failing disk kept its site from recovering](bug-failing-disk-blocks-recovery.md)
+- [An update that failed to prepare blocked its task's drain](bug-failing-update-blocks-drain.md)
 - [Fencing tokens fell after `site recover` or a rollback of whole disks](bug-falling-tokens.md)
 - [An offload soon after a recall showed a false checkpoint error](bug-false-copy-delay.md)
 - [A far host's large states fell behind at 2% of its rate](bug-far-host-states-fall-behind.md)
 - [A restart with a fast wall clock made a later restore lower the tokens](bug-fast-clock-at-restart.md)
 - [A new site does not start while one standby is missing](bug-first-start-needs-every-machine.md)
+- [The completion of a forgotten task ends a restored task with its id](bug-forgotten-task-ends-restored-task.md)
 - [After `site recover`, a forgotten task took its model server with it](bug-forgotten-task-kills-server.md)
 - [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
 - [Freed room started a broken version in place of the working one](bug-freed-room-starts-broken-update.md)
+- [Five gaps on the way of a final state to its origin](bug-gaps-in-relayed-states.md)
 - [The examples' gateway ignored a reported endpoint](bug-gateway-reported-endpoint.md)
 - [A late retry got 0.4 s more](bug-gateway-shortens-age.md)
 - [`status --guests` failed on long ids](bug-guest-cursor-length.md)
 - [A guest lost the state of a planned stop without an error](bug-guest-loses-final-state-silently.md)
 - [A leader without some of its links kept leading](bug-half-connected-leader.md)
 - [Each accepted peer connection leaked its handshake's buffers](bug-handshake-buffer-leak.md)
+- [The black-box check rejected the report of a run without placements](bug-holds-per-placement-without-placements.md)
 - [Idle model servers blocked admissions through their ports](bug-idle-servers-hold-ports.md)
 - [Routes ignored a query or body that they do not take](bug-ignored-query-and-body.md)
 - [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
@@ -164,23 +170,30 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A node that started late after a restart of its site lost its saved states](bug-late-node-after-site-restart.md)
 - [Processes started 6 to 13 s late on several nodes at once](bug-late-process-starts.md)
 - [A task at its origin kept the error of a late state](bug-late-state-error-never-clears.md)
+- [A late state's error let an oversized task move](bug-late-state-replaces-size-error.md)
 - [Late states were dropped, preferred or lost in silence](bug-late-states-misjudged.md)
 - [A later `edgebid:ready ENDPOINT` was ignored](bug-later-endpoint-ignored.md)
 - [A later `PUT` dropped an acknowledged recall or offload](bug-later-put-drops-recall.md)
 - [The end of guests' lease killed their host's own tasks](bug-lease-end-during-launch-kills-all-tasks.md)
 - [The end of many guests' lease made the watchdog kill all tasks](bug-lease-end-kills-own-tasks.md)
+- [A task that its lease had stopped lost its final state](bug-lease-stop-loses-final-state.md)
 - [The checkers accepted completions that never happened](bug-loose-completion-checks.md)
 - [Tests and checker rules that had become weaker](bug-loosened-checks.md)
 - [Completed tasks ran again although a surviving node knew of the completion](bug-lost-completions.md)
+- [The loss of a winner's machine marked a healthy update as failed](bug-lost-machine-fails-update.md)
+- [A failed version started unprepared if its source was lost during its negotiation](bug-lost-source-starts-failed-update.md)
 - [A lowered site admitted tasks beyond its declared total](bug-lowered-site-admits-beyond-its-total.md)
 - [A machine that was down during a restore rolled the site back](bug-machine-down-during-restore.md)
 - [Many models stalled a node](bug-many-models-stall-a-node.md)
 - [A unit, a `--site` and a number in a `PUT` were ignored](bug-misread-arguments.md)
 - [Model servers used more than their machine's memory](bug-model-servers-exceed-memory.md)
 - [A move ended at another site after a short cut, or stopped its task for a lost winner](bug-move-ends-elsewhere-after-short-cut.md)
+- [A move stopped its task while the origin waited for its peers](bug-moves-during-the-wait-for-peers.md)
 - [A new leader restarted a pending task just before its state arrived](bug-new-leader-restarts-before-state.md)
 - [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
+- [Steady submissions raised the alert for tasks that run nowhere](bug-open-requests-count-as-pending.md)
 - [A leader with an old directory took an added machine for stopped](bug-outdated-leader-retires-machine.md)
+- [A task stayed pending although the version that it had run had room](bug-owed-update-keeps-old-version-down.md)
 - [An acknowledged update never got its turn](bug-owed-update-never-started.md)
 - [Unplaceable tasks starved recoveries and drains](bug-pending-tasks-starve-moves.md)
 - [A `PUT` that named the task's own site lost a state over 1 MiB](bug-pinned-update-moves-oversized-state.md)
@@ -204,11 +217,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A replaced `secret_directory` in a shared path is readable for 1 s](bug-replaced-secret-directory.md)
 - [A task that moved to a reported endpoint was never ready again](bug-reported-endpoint-not-ready.md)
 - [A rerun went on after its late completion, while an update was owed](bug-rerun-outlives-late-completion.md)
+- [The stop of a rerun cleared the error for a lost final state](bug-rerun-stop-clears-error.md)
 - [A returning origin restarts tasks before their states have come from a witness](bug-restart-before-relayed-state.md)
 - [Each restart of a whole site counted as a failed move](bug-restart-counts-as-failed-move.md)
 - [A node that restarted during a change of `peer_port` reached nobody](bug-restart-during-port-change.md)
 - [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
 - [A restored origin did not know the site that ran its task](bug-restore-with-old-directory.md)
+- [A restored host repeats the report of an old loss (partly open)](bug-restored-host-repeats-loss.md)
 - [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
 - [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
 - [An outdated leader took a reused machine index for removed](bug-reused-machine-index.md)
@@ -225,10 +240,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Short tasks hid the alert for a pending one](bug-short-tasks-hide-pending-alert.md)
 - [`city init` accepted removals that cost a site its quorum](bug-shrunk-site.md)
 - [A host that shut down did not wait for the witness of a silent origin](bug-shutdown-ignores-witness.md)
+- [SIGTERM in a site of two moved tasks to a machine that then killed them (partly open)](bug-shutdown-in-a-site-of-two.md)
 - [A slow cancel looked like a duplicate](bug-slow-cancel-raises-duplicate-alert.md)
 - [With one slow disk, a restarted site never elected a leader](bug-slow-disk-blocks-recovery.md)
 - [One stalled or slow disk stopped checkpoints, moves and restarts](bug-slow-disk-stops-checkpoints.md)
-- [A slow restart of a whole site made its holds overdue](bug-slow-restart-holds.md)
+- [Open: a slow restart of a whole site makes its holds overdue](bug-slow-restart-holds.md)
 - [A failover within a slow site stopped healthy guests](bug-slow-site-failover-stops-guests.md)
 - [A restart kept an ended task's id in use](bug-snapshot-extends-retention.md)
 - [A TLS client that half-closed could lose its answer](bug-split-close-notify.md)
@@ -247,6 +263,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - ["Until any third machine runs" was false](bug-third-machine.md)
 - [The client never tried a fourth node](bug-three-silent-nodes.md)
 - [A TLS client's close made its expired request look new](bug-tls-close-renews-request.md)
+- [An added site broke a rotation of tokens](bug-token-rotation-with-added-site.md)
 - [A voter with a slow disk counted as fault tolerance](bug-tolerance-counts-slow-disk.md)
 - [Nothing limited unauthenticated TLS handshakes](bug-unlimited-handshakes.md)
 - [A site that started on rolled-back or empty disks ran tasks twice](bug-unmarked-rollback.md)
@@ -264,4 +281,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two checks rejected input that 0.4.0 had accepted](bug-valid-input-rejected.md)
 - [The checkers excused more than release 0.4.0's](bug-wide-completion-exceptions.md)
 - [A final state was lost with the one witness that had it](bug-witness-holds-only-final-state.md)
-- [The upgrade of a witness stopped the tasks of an origin that was down](bug-witness-upgrade-ends-leases.md)
+- [The upgrade of a witness stops the tasks of an origin that is down (open)](bug-witness-upgrade-ends-leases.md)
