@@ -12,6 +12,7 @@ record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealth
     Assignment createStart(Reservation reservation) {
         Assignment.Builder assignment = describeTask(reservation)
                 .setExecutionId(reservation.getExecutionId())
+                .setFirstEpoch(reservation.getFirstEpoch())
                 .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
         if (!context.isLocal(reservation.getOrigin())) {
             assignment.setLease(siteLeases.getLeaseId(reservation));

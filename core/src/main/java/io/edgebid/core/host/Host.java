@@ -125,6 +125,9 @@ public final class Host {
             if (!context.isLocal(origin)) {
                 confirmed.setGroupNonce(context.getLedger().getGroupNonce());
             }
+            if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+                confirmed.setFirstEpoch(confirm.getFirstEpoch());
+            }
             if (confirm.hasFailures()) {
                 confirmed.setFailures(confirm.getFailures());
             }

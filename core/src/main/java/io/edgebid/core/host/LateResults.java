@@ -53,6 +53,7 @@ final class LateResults {
                 .setOrigin(assignment.getOrigin())
                 .setTaskId(assignment.getSpec().getId())
                 .setEpoch(FencingToken.getEpoch(assignment.getFencingToken()))
+                .setFirstEpoch(assignment.getFirstEpoch())
                 .setCompleted(completed)
                 .setCheckpoint(status.getCheckpoint())
                 .build();
@@ -149,6 +150,7 @@ final class LateResults {
                 PlacementStatus.newBuilder()
                         .setAttempt(toAttempt(result))
                         .setEpoch(result.getEpoch())
+                        .setFirstEpoch(result.getFirstEpoch())
                         .setPhase(
                                 result.getCompleted()
                                         ? PlacementPhase.PLACEMENT_PHASE_COMPLETED

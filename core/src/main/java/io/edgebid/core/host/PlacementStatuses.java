@@ -24,6 +24,7 @@ final class PlacementStatuses {
         PlacementStatus.Builder status = PlacementStatus.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(reservation))
                 .setEpoch(reservation.getEpoch())
+                .setFirstEpoch(reservation.getFirstEpoch())
                 .setMachine(reservation.getMachine())
                 .setCompleted(reservation.getCompleted())
                 .setExitUnknown(reservation.getExitUnknown())

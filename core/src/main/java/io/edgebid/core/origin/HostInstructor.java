@@ -125,6 +125,7 @@ final class HostInstructor {
         Confirm.Builder confirm = Confirm.newBuilder()
                 .setAttempt(Placements.toAttempt(task.getSpec().getId(), task.getPlacement()))
                 .setEpoch(task.getEpoch())
+                .setFirstEpoch(task.getFirstEpoch())
                 .setOriginLeaseId(task.getPlacement().getOriginLeaseId())
                 .setParameters(task.getSpec().getParameters())
                 .setCheckpoint(task.getCheckpoint());

@@ -142,7 +142,13 @@ public final class Placements {
     }
 
     static boolean completesCurrentVersion(TaskRecord task, PlacementStatus status) {
-        return isCompletion(status) && status.getEpoch() >= Math.max(task.getFirstEpoch(), task.getSpecEpoch());
+        return isCompletion(status) && describesTask(task, status) && status.getEpoch() >= task.getSpecEpoch();
+    }
+
+    /** Returns false for the status of an earlier task with the same id, or of a later one that a restore has forgotten. */
+    static boolean describesTask(TaskRecord task, PlacementStatus status) {
+        return status.getEpoch() >= task.getFirstEpoch()
+                && (status.getFirstEpoch() == 0 || status.getFirstEpoch() == task.getFirstEpoch());
     }
 
     /** Returns whether an acknowledged later version continues from the checkpoint of the completion in {@code status}. */

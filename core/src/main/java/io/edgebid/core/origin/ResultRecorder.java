@@ -155,7 +155,7 @@ public final class ResultRecorder {
         return task != null
                         && !TaskTable.hasEnded(task)
                         && status.getEpoch() != 0
-                        && status.getEpoch() >= task.getFirstEpoch()
+                        && Placements.describesTask(task, status)
                         && status.getEpoch() <= task.getEpoch()
                 ? task
                 : null;
