@@ -29,9 +29,9 @@ I traced it in the simulator, with round trips of 65 to 195 ms. Of the 4 s of a 
 
 Those round trips exceed the limit of 150 ms in a sixth of the draws.
 
-## What remains
+## Round trips over 100 ms took twice as long
 
-With one constant round trip in every site, the same pauses stop tasks more often, and a site's own tasks too. Of 160 simulated pauses each, with 10 ms to the origin:
+With one constant round trip in every site, the same pauses still stopped tasks, and a site's own tasks too. Of 160 simulated pauses each, with 10 ms to the origin:
 
 | Round trip, ms | Stopped a guest | With 200 ms to the origin | Stopped an own task |
 |---|---|---|---|
@@ -40,12 +40,25 @@ With one constant round trip in every site, the same pauses stop tasks more ofte
 | 148 | 29 | 69 | 35 |
 
 Renewing the site lease sooner, by three times the commit latency, gave 0, 14 and 21, and was dropped: the worker lease ends too. In three traces at 130 ms, the votes arrived at about 670 ms, the term's first entry
-left 230 ms later and committed at 1,030, and the last worker's grant left at 1,700. Each confirmation of leadership took 225 ms instead of one round trip, apparently because MicroRaft keeps one request per follower in flight.
-A fix must change that flow control, or lengthen the leases, which delays every restart. Neither was built.
+left 230 ms later and committed at 1,030, and the last worker's grant left at 1,700. Each confirmation of leadership took 225 ms instead of one round trip.
+
+**Cause.** MicroRaft keeps one request per follower in flight, and repeats it after about 100 ms under a new sequence number. The response to the first request then no longer frees the follower, so the next request waited for the response to the repetition.
+
+**Fix.** `RaftTransport` gives a response the sequence number of the repetition, if it acknowledges all that the repetition carries. That number only controls the flow, and a site whose responses come within 100 ms repeats nothing.
+
+A model found the cause when an unrelated change shifted the simulator's random draws, and two seeds of the test failed. Simulated pauses that stopped a guest, with a harness of 40 pauses per seed:
+
+| Round trip within the site, ms | Before | After | After, with 200 ms to the origin |
+|---|---|---|---|
+| 65 to 195, at random | 28 of 4,000 | 0 of 8,000 | |
+| 130 | 162 of 800 | 0 of 800 | 0 of 800 |
+| 148 | 293 of 800 | 0 of 800 | 0 of 800 |
+| 170, past the limit | | 5 of 800 | |
+| 200, past the limit | | 180 of 800 | |
 
 ## Test
 
-`SlowSiteNetworkTest`, whose case at 148 ms is expected to fail.
+`SlowSiteNetworkTest`, whose case at 148 ms fails without the last fix.
 
 ## Cost
 

@@ -11,7 +11,6 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's nodes may be up to 150 ms apart, and a failover must then still fit in its guests' leases. */
 class SlowSiteNetworkTest extends AbstractProtocolTest {
@@ -32,9 +31,6 @@ class SlowSiteNetworkTest extends AbstractProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: at round trips over about 120 ms within a site, a failover can outlast the leases",
-            withExceptions = AssertionError.class)
     void shortPauseStopsNoGuestIfEveryRoundTripIsJustUnderTheLimit() {
         startGuests(1);
         SimulatedCity simulation = city.getSimulation();

@@ -51,6 +51,7 @@ final class RaftMember {
     private final GroupId group;
     private final RaftScheduler scheduler;
     private final ReplicaStateMachine stateMachine;
+    private final RaftTransport transport;
     private final RaftNodeImpl node;
     private final LogWriter writer;
     private final FastHeartbeats heartbeats;
@@ -72,6 +73,7 @@ final class RaftMember {
         this.scheduler = new RaftScheduler(
                 local.getLoop(), local.getRandom(), () -> getWriter().flushLeaderLog());
         this.stateMachine = new ReplicaStateMachine(local, this);
+        this.transport = new RaftTransport(local, this);
         this.node = (RaftNodeImpl) builder.setGroupId(group)
                 .setConfig(RaftScheduler.configureTimeouts()
                         .setCommitCountToTakeSnapshot(
@@ -83,7 +85,7 @@ final class RaftMember {
                 .setExecutor(scheduler)
                 .setClock(scheduler.withZone(ZoneOffset.UTC))
                 .setRandom(scheduler.createElectionRandom())
-                .setTransport(new RaftTransport(local, this))
+                .setTransport(transport)
                 .setStateMachine(stateMachine)
                 .setStore(new StoreAdapter())
                 .setRaftNodeReportListener(this::handleReport)
@@ -164,7 +166,11 @@ final class RaftMember {
     }
 
     private void deliverPacket(Endpoint sender, RaftPacket packet) {
-        RaftTransport.deliverPacket(node, sender, packet, local.getLoop().nanoTime());
+        RaftTransport.deliverPacket(
+                node,
+                sender,
+                transport.matchRepeatedRequest(sender, packet),
+                local.getLoop().nanoTime());
     }
 
     void appendEntry(ByteString entry, Runnable onCommitted) {

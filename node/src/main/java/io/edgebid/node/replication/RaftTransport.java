@@ -1,6 +1,5 @@
 package io.edgebid.node.replication;
 
-import io.edgebid.core.model.Timing;
 import io.edgebid.node.proto.RaftPacket;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.microraft.RaftEndpoint;
@@ -27,9 +26,12 @@ final class RaftTransport implements Transport {
     /** An append this recent replaces a heartbeat, so a follower hears its leader at least every 1.5 periods. */
     private static final long RECENT_APPEND_NANOS = RaftScheduler.HEARTBEAT_PERIOD_NANOS / 2;
 
+    /** The latest append request to a follower that awaits a response. {@code lastIndex} is the index at its end. */
+    private record SentRequest(int term, long flowSequence, long lastIndex, long querySequence, long sentNanos) {}
+
     private final LocalNode local;
     private final RaftMember member;
-    private final Map<Integer, Long> appendNanosByNode = new HashMap<>();
+    private final Map<Integer, SentRequest> requestsByNode = new HashMap<>();
     private long appendCount;
 
     RaftTransport(LocalNode local, RaftMember member) {
@@ -50,7 +52,15 @@ final class RaftTransport implements Transport {
                 PacketCodec.encodeMessage(message, local.getLoop().nanoTime());
         if (message instanceof AppendEntriesRequest request) {
             if (request.getFlowControlSequenceNumber() != 0) {
-                appendNanosByNode.put(recipient.node(), local.getLoop().nanoTime());
+                requestsByNode.put(
+                        recipient.node(),
+                        new SentRequest(
+                                request.getTerm(),
+                                request.getFlowControlSequenceNumber(),
+                                request.getPreviousLogIndex()
+                                        + request.getLogEntries().size(),
+                                request.getQuerySequenceNumber(),
+                                local.getLoop().nanoTime()));
             }
             packet.setAppendSequence(++appendCount);
         } else if (message instanceof AppendEntriesSuccessResponse) {
@@ -83,8 +93,25 @@ final class RaftTransport implements Transport {
     }
 
     private boolean hasRecentAppend(Endpoint recipient) {
-        return local.getLoop().nanoTime() - appendNanosByNode.getOrDefault(recipient.node(), Timing.NEVER)
-                < RECENT_APPEND_NANOS;
+        SentRequest request = requestsByNode.get(recipient.node());
+        return request != null && local.getLoop().nanoTime() - request.sentNanos() < RECENT_APPEND_NANOS;
+    }
+
+    /**
+     * Makes the response to a request count for its repetition too. MicroRaft repeats a request after about 100 ms, and
+     * would send nothing more until the repetition is answered, which doubles each round trip of a slow site.
+     */
+    RaftPacket matchRepeatedRequest(Endpoint sender, RaftPacket packet) {
+        SentRequest latest = requestsByNode.get(sender.node());
+        return packet.getType() == RaftPacket.Type.APPEND_SUCCESS
+                        && latest != null
+                        && packet.getTerm() == latest.term()
+                        && packet.getFlowSequence() != 0
+                        && packet.getFlowSequence() < latest.flowSequence()
+                        && packet.getLogIndex() >= latest.lastIndex()
+                        && packet.getQuerySequence() >= latest.querySequence()
+                ? packet.toBuilder().setFlowSequence(latest.flowSequence()).build()
+                : packet;
     }
 
     @Override
