@@ -20,12 +20,15 @@ A site was upgraded, restored from its backup under release 0.4.0, and upgraded 
 
 None known.
 
+## After a downgrade with empty disks
+
+Found by a model that reviewed the fix. Such a downgrade is a real rollback, which the next upgrade detects about 0.1 s after it has raised the format. The guests that were confirmed in between got the group's nonce only with
+their worker's next report, and were dropped if the reconciliation came first.
+
+The leader now records the nonce in every guest that it knows to be running as it raises the format. It costs no further write, since their next reports would have done so.
+`SecondUpgradeTest` fails without that in three of its five phases of the heartbeat.
+
 ## What remains
 
-A model that reviewed the fix found two more ways to the same symptom. Each has a test that is expected to fail, and no fix was built.
-
-- A leader also sets a minimum term halfway through the ids of its term, and the restore is then not recognized. Accepting that ledger would weaken the detection of a real rollback,
-  since the old format does not say who set the value (`RollbackDetectorTest.downgradeByARestoreIsNoRollbackAfterALongTerm`).
-- A downgrade with empty disks is a real rollback, which the next upgrade detects. The guests that were confirmed in between have no nonce, like those of a rolled-back ledger, and are dropped (`SecondUpgradeTest`).
-
-Passing a dropped guest's final state to its origin as a late result would end the loss in both. It needs a mark in the reservation, to tell that stop from a cancel.
+A leader also sets a minimum term halfway through the ids of its term, and a restore by release 0.4.0 is then not recognized. The site reconciles needlessly, but keeps its running guests as above.
+Accepting that ledger would weaken the detection of a real rollback, since the old format does not say who set the value (`RollbackDetectorTest.downgradeByARestoreIsNoRollbackAfterALongTerm`, expected to fail).

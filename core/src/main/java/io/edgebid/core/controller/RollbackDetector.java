@@ -42,12 +42,14 @@ final class RollbackDetector {
         context.setAwaitingPeers(!peerWaitEnded && !haveAllReplied());
     }
 
-    /** Must follow each raise of the ledger format, and the start of the term. */
-    void drawGroupNonce() {
-        if (ledger.getGroupNonce() == 0 && ledger.hasFormat(Formats.RELEASE_0_5)) {
+    /** Must follow each raise of the ledger format, and the start of the term. Returns whether the nonce is new. */
+    boolean drawGroupNonce() {
+        boolean missing = ledger.getGroupNonce() == 0 && ledger.hasFormat(Formats.RELEASE_0_5);
+        if (missing) {
             context.write(LedgerRecord.newBuilder()
                     .setPutGroupNonce(context.getRandom().nextLong() | 1));
         }
+        return missing;
     }
 
     void handleEnvelope(String site, SiteEnvelope envelope) {

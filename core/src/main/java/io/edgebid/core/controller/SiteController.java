@@ -276,7 +276,9 @@ public final class SiteController {
     private void tick() {
         context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
         raiseFormat();
-        rollbackDetector.drawGroupNonce();
+        if (rollbackDetector.drawGroupNonce()) {
+            components.supervisor.recordGroupOfRunningGuests();
+        }
         rollbackDetector.tick();
         if (reconciler != null) {
             reconciler.tick(components.grantor, components.origin);

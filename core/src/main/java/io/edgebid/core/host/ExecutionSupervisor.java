@@ -111,6 +111,19 @@ public final class ExecutionSupervisor {
         reporter.queueReports(reservations.listHosted(context.getSiteId()));
     }
 
+    /** Does what each running guest's next report would, since a reconciliation may precede that, and drop the guest. */
+    public void recordGroupOfRunningGuests() {
+        for (Reservation reservation : reservations.streamHosted(_ -> true).toList()) {
+            if (!context.isLocal(reservation.getOrigin())
+                    && executions.findProgress(reservation) != null
+                    && !executions.isUnobserved(reservation.getExecutionId())) {
+                context.writeReservation(reservation.toBuilder()
+                        .setGroupNonce(context.getLedger().getGroupNonce()));
+                context.endTransaction();
+            }
+        }
+    }
+
     public void handleWorkerReport(int node, WorkerReport report) {
         if (workers.handleReport(node, report)) {
             handleStatuses(node, report);

@@ -1,33 +1,34 @@
 package io.edgebid.lab.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.edgebid.core.model.Formats;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
-import io.edgebid.lab.simulation.CityFixture;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host returns to release 0.4.0 with empty disks, takes a guest, and is upgraded again. */
-class SecondUpgradeTest extends AbstractCheckpointTest {
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Known issue: the old format does not record which group of voters an origin has confirmed a guest to",
-            withExceptions = AssertionError.class)
-    void guestKeepsItsState() {
-        stateSize = 100;
-        startCity(CityFixture.builder().addSites(ORIGIN, HOST));
-        submitTaskToHost();
-        city.cancelTask(ORIGIN, TASK);
+class SecondUpgradeTest extends AbstractRepairTest {
+    /** The upgrade comes at each phase of the heartbeats of the guest's worker. */
+    @ParameterizedTest
+    @ValueSource(ints = {6000, 6100, 6200, 6300, 6400})
+    void guestKeepsRunning(int upgradeDelayMillis) {
+        startCity();
+        submitToHost("earlier");
+        city.cancelTask(ORIGIN, "earlier");
         city.advanceMillis(3000);
         city.downgradeSite(HOST, Formats.RELEASE_0_4);
-        city.listNodes(HOST).forEach(node -> node.restart(DiskState.EMPTY));
+        restartSite(HOST, DiskState.EMPTY);
         city.advanceMillis(15_000);
-        assertPlaced(submitToHost(ORIGIN, CityFixture.createTask("guest"), HOST), HOST);
-        city.advanceMillis(6000);
+        submitToHost();
+        city.advanceMillis(upgradeDelayMillis);
 
         city.upgradeSite(HOST);
+        city.advanceMillis(1000);
+        assertThat(requestSiteView(HOST).getError().getDetail()).contains("rolled back");
         city.advanceMillis(15_000);
 
-        assertNoStateLost("guest");
+        assertExecutionsInTurn(HOST);
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
     }
 }
