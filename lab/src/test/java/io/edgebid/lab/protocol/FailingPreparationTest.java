@@ -54,6 +54,8 @@ class FailingPreparationTest extends AbstractUpdateTest {
 
         assertThat(city.listRunningSites(TASK)).hasSize(1).doesNotContain(HOST);
         assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
+        // The update is retried for good, and the checker takes an open preparation for a leak.
+        city.cancelTask(ORIGIN, TASK);
     }
 
     /** While no site is near enough, each refusal gives the update a turn. */

@@ -19,6 +19,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pending task's working version loses every race for a bidder's capacity, and its failed version would win each. */
 class PreferredSpecTest extends AbstractUpdateTest {
+    private static final class FailedVersionException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        FailedVersionException() {
+            super("the version that failed to prepare has replaced the working one");
+        }
+    }
+
     PreferredSpecTest() {
         stateSize = 100;
     }
@@ -31,7 +39,7 @@ class PreferredSpecTest extends AbstractUpdateTest {
     @Test
     @ExpectedToFail(
             value = "Known issue: a bidder of release 0.4.0 ignores Announcement.preferred_spec",
-            withExceptions = AssertionError.class)
+            withExceptions = FailedVersionException.class)
     void workingVersionRestartsAtABidderOfAnOlderRelease() {
         assertWorkingVersionRestarts(Formats.RELEASE_0_4);
     }
@@ -58,18 +66,23 @@ class PreferredSpecTest extends AbstractUpdateTest {
         announcements.stopCapture();
         city.advanceMillis(15_000);
 
-        assertThat(getTask().getSpec().getModel()).isEqualTo(createTask(TASK).getModel());
+        assertThat(announcements.listMessages())
+                .as("the failed version was announced")
+                .anyMatch(message -> message.getAnnouncement().hasPreferredSpec());
+        if (!getTask().getSpec().getModel().equals(createTask(TASK).getModel())) {
+            throw new FailedVersionException();
+        }
         assertRunningAt(TASK, SPARE);
     }
 
-    /** A recovery asks for two slots, so the bidder declines it as if another task had just taken its only one. */
+    /** The bidder declines each recovery, as if another task had just taken its only slot, and is not asked again. */
     private void deliverChangedAnnouncements(Transmission sent, int bidderFormat) {
         Frame.Builder frame = sent.frame().toBuilder();
         for (SiteMessage.Builder message : frame.getEnvelopeBuilder().getMessagesBuilderList()) {
             if (message.hasAnnouncement()) {
                 Announcement.Builder announcement = message.getAnnouncementBuilder();
                 if (announcement.getCause() == MoveCause.MOVE_CAUSE_RECOVERY) {
-                    announcement.getSpecBuilder().setAcceleratorSlots(2);
+                    announcement.getSpecBuilder().addAllowedDistricts("elsewhere");
                 } else if (bidderFormat < Formats.RELEASE_0_5) {
                     announcement.clearPreferredSpec();
                 }
