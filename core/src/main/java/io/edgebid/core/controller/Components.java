@@ -98,7 +98,7 @@ final class Components {
 
         grantor = new SiteLeaseGrantor(context, peers);
         witness = new Witness(context);
-        workers = new WorkerLeases(context, holder);
+        workers = new WorkerLeases(context, quorum, holder);
         models = new ModelTable(context, workers);
         cachePlanner = new CachePlanner(context, workers, models);
         prober = new Prober(context, peers, workers::describeModels, models.getDemand());

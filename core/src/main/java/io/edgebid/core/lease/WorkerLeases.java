@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Committees;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
+import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ModelServerLimits;
@@ -18,6 +20,7 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerRecord;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,19 +40,18 @@ public final class WorkerLeases {
     private static final long SAVED_EXECUTION_TIMEOUT = Timing.fromMillis(10_000);
 
     private final LeaderContext context;
+    private final Quorum quorum;
     private final SiteLeaseHolder siteLeases;
     private final Map<Integer, WorkerSession> sessionsByNode = new LinkedHashMap<>();
     private final List<WorkerSession> sessionsByMachine = new ArrayList<>();
     private final CommitteeManager committees;
     private final WorkerCommands commands;
-    /** The quorum of such a site ends with the exit of either node, and the other's tasks are then killed. */
-    private final boolean hasTwoNodes;
-
     private List<WorkerSession> describedSessions = List.of();
     private ModelSupport modelSupport = ModelSupport.getDefaultInstance();
 
-    public WorkerLeases(LeaderContext context, SiteLeaseHolder siteLeases) {
+    public WorkerLeases(LeaderContext context, Quorum quorum, SiteLeaseHolder siteLeases) {
         this.context = context;
+        this.quorum = quorum;
         this.siteLeases = siteLeases;
         for (Machine machine : context.getSite().machines()) {
             WorkerSession session = sessionsByNode.computeIfAbsent(
@@ -57,7 +59,6 @@ public final class WorkerLeases {
             session.machines.add(sessionsByMachine.size());
             sessionsByMachine.add(session);
         }
-        this.hasTwoNodes = context.getSite().listNodes().size() == 2;
         this.committees = new CommitteeManager(context, sessionsByNode);
         this.commands = new WorkerCommands(context, siteLeases, committees, sessionsByNode, sessionsByMachine);
     }
@@ -417,7 +418,25 @@ public final class WorkerLeases {
     }
 
     private boolean isAvailable(WorkerSession session) {
-        return isResponsive(session) && !session.evacuating && !(hasTwoNodes && isAnyLeaving());
+        return isResponsive(session) && !session.evacuating && !isShutdownEndingAllLeases();
+    }
+
+    /** Returns whether the nodes that shut down leave neither a quorum nor fallback leases, so that every task is killed. */
+    private boolean isShutdownEndingAllLeases() {
+        List<Integer> voters = quorum.getVoters();
+        return countStayingNodes(voters) <= voters.size() / 2
+                && isAnyLeaving()
+                && countStayingNodes(sessionsByNode.keySet()) < Committees.MIN_GRANTING_COUNT;
+    }
+
+    private int countStayingNodes(Collection<Integer> nodes) {
+        int stayingCount = 0;
+        for (int node : nodes) {
+            WorkerSession session = sessionsByNode.get(node);
+            stayingCount +=
+                    session != null && !session.isLeaving() && !session.disconnected && isReporting(node) ? 1 : 0;
+        }
+        return stayingCount;
     }
 
     private boolean isResponsive(WorkerSession session) {
