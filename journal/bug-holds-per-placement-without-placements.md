@@ -7,3 +7,5 @@
 **Cause.** With no placement, the report gives 0, as for its other ratios. The check divided the holds by 1 instead.
 
 **Fix.** The check expects 0. Its rules for the holds themselves are unchanged.
+
+**Test.** `ScenarioCommandsTest.blackBoxCheckAcceptsARunWithAHoldAndNoPlacement`.

@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.ExitCodes;
@@ -13,6 +14,7 @@ import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
+import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -93,6 +95,40 @@ class ScenarioCommandsTest {
 
         assertThat(readHistory("7-first")).isEqualTo(readHistory("7-second")).isNotEqualTo(readHistory("8"));
         assertThat(runCommand("check", directory.resolve("8").toString())).isZero();
+    }
+
+    @Test
+    void blackBoxCheckAcceptsARunWithAHoldAndNoPlacement() throws Exception {
+        Prerequisites.requireProgram("python3");
+        Files.writeString(directory.resolve("city.json"), """
+                {"name": "cut", "links": [{"from": "north", "to": "south", "rtt_ms": 20}], "sites": [
+                 {"id": "north", "uplink_mbps": 1000, "machines": [{"count": 3, "accelerator_slots": 1, "memory_mib": 8192}]},
+                 {"id": "south", "uplink_mbps": 1000, "machines": [{"count": 3, "accelerator_slots": 1, "memory_mib": 8192}]}]}
+                """);
+        Files.writeString(directory.resolve("workload.jsonl"), """
+                {"op": "submit", "task": "t", "site": "north", "kind": "camera", "model": "m", "accelerator_slots": 1, \
+                "memory_mib": 1024, "uplink_mbps": 8, "latency_limit_ms": 50, "duration_s": 3600}
+                {"at_ms": 900, "op": "partition", "sites": ["south"], "one_way": true}
+                {"at_ms": 910, "op": "offload", "task": "t", "site": "north"}
+                {"at_ms": 3000, "op": "heal"}
+                """);
+        Path run = directory.resolve("run");
+        assertThat(runCommand("simulate", directory.toString(), "--output=" + run))
+                .isZero();
+        assertThat(run.resolve("ledger/south.jsonl")).content().contains("\"hold\"");
+
+        Process check = new ProcessBuilder(
+                        "python3",
+                        "-B",
+                        "../tools/promise-check/promise_check.py",
+                        "record",
+                        run.toString(),
+                        "--scenario=" + directory)
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(check.getInputStream()).asString(UTF_8).contains("holds_per_placement: 0", "PASSED");
+        assertThat(check.waitFor()).isZero();
     }
 
     @Test
