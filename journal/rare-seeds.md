@@ -27,3 +27,8 @@ move it at any time. The checks after settling have no such exception. Omitting 
 simpler, but would have given every lost task until the end of settling to restart.
 
 Neither change alters a run's schedule. Both seeds and seeds 1 to 2,000 pass; the 100,000 were not run again.
+
+## Release 0.5.0
+
+Seed 1038776 failed with `task_lost` at commit 9258fc0b. It has the cause of seed 95440 above: the check fell into the 0.8 s handover of a return, which then completed.
+A run without slow stops is also checked before it has settled, and that check lacked the exception. It now has the same one. The check after settling still has none.

@@ -27,6 +27,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -156,13 +157,12 @@ public record RandomRun(
                 earlyViolations.removeIf(violation -> violation.rule() == Rule.CAPACITY_LEAK);
                 failures.addAll(settling.runUntilSettled(history));
             }
-            earlyViolations.stream()
-                    .filter(violation -> !isExplainedByHandover(violation, city.createRecord(history)))
-                    .forEach(violation -> failures.add(violation.toString()));
+            failures.addAll(listUnexplainedViolations(earlyViolations, city, history));
             RunRecord record = city.createRecord(history, faults.getQuorumOutages());
-            faults.findViolations(record).forEach(violation -> failures.add(violation.toString()));
+            List<Violation> violations = faults.findViolations(record);
             coverage.recordIf(record.metadata().redeclarations() != null, Coverage.Situation.CAPACITY_REDECLARED);
             failures.addAll(settling.runUntilSettled(history));
+            failures.addAll(listUnexplainedViolations(violations, city, history));
             if (failures.isEmpty() && city.getEvents().getNowUs() > record.computeEndUs()) {
                 record = city.createRecord(history, faults.getQuorumOutages());
                 faults.findViolations(record).forEach(violation -> failures.add(violation.toString()));
@@ -196,6 +196,14 @@ public record RandomRun(
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + formatStackTrace(e));
             return new RandomRun(seed, failures, coverage.listReachedNames(), city.createRecord(faults.getHistory()));
         }
+    }
+
+    private static List<String> listUnexplainedViolations(
+            Collection<Violation> violations, SimulatedCity city, List<HistoryLine> history) {
+        return violations.stream()
+                .filter(violation -> !isExplainedByHandover(violation, city.createRecord(history)))
+                .map(Violation::toString)
+                .toList();
     }
 
     /** Returns whether {@code laterRecord} shows that a task which {@code violation} reports as lost was in a handover. */
