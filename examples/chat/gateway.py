@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import contextlib
 import socket
+import struct
 import sys
 import threading
 import uuid
@@ -72,17 +73,23 @@ class TurnHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         self.headers_sent = False
         self.attempt_count = 0
+        self.is_chunked = self.request_version != "HTTP/1.0"
         try:
             task_id, self.turn = self.read_turn()
             with lock_session(task_id):
                 asyncio.run(self.follow_session(task_id))
             self.send_text("\n")
-            self.wfile.write(b"0\r\n\r\n")
+            if self.is_chunked:
+                self.wfile.write(b"0\r\n\r\n")
         except TurnError as error:
             # Once the reply has begun, the missing last chunk tells the client that it is incomplete.
             self.close_connection = True
             if not self.headers_sent:
                 self.send_error(error.args[0], explain=error.args[1])
+            elif not self.is_chunked:
+                # Without chunks, only a reset does.
+                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.connection.close()
 
     def read_turn(self):
         url = urlsplit(self.path)
@@ -90,7 +97,10 @@ class TurnHandler(BaseHTTPRequestHandler):
             length = int(self.headers.get("Content-Length", 0))
             if not 0 < length <= MAX_MESSAGE_BYTES:
                 raise ValueError(f"Content-Length must be from 1 to {MAX_MESSAGE_BYTES}, got {length}")
-            message = self.rfile.read(length).decode()
+            body = self.rfile.read(length)
+            if len(body) < length:
+                raise ValueError(f"Content-Length is {length}, but the body ended after {len(body)} bytes")
+            message = body.decode()
             task_id = unquote_to_bytes(url.path[1:].encode("latin-1")).decode()
             query = parse_qs(url.query, keep_blank_values=True)
             (max_tokens,) = map(int, query.pop("max_tokens", [DEFAULT_MAX_TOKENS]))
@@ -157,14 +167,17 @@ class TurnHandler(BaseHTTPRequestHandler):
         with translate_client_errors():
             self.send_response(200)
             self.send_header("Content-Type", "text/plain; charset=utf-8")
-            self.send_header("Transfer-Encoding", "chunked")
+            if self.is_chunked:
+                self.send_header("Transfer-Encoding", "chunked")
+            else:
+                self.send_header("Connection", "close")
             self.send_header("Prompt-Token-Count", prompt_token_count)
             self.end_headers()
 
     def send_text(self, text):
         if content := text.encode():
             with translate_client_errors():
-                self.wfile.write(b"%x\r\n%b\r\n" % (len(content), content))
+                self.wfile.write(b"%x\r\n%b\r\n" % (len(content), content) if self.is_chunked else content)
 
 
 parser = argparse.ArgumentParser(description=__doc__)

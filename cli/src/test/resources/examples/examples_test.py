@@ -154,6 +154,39 @@ class ExampleTest(unittest.TestCase):
 
         self.assertEqual(status_line.split()[1], b"200")
 
+    def send_raw_request(self, request, answers):
+        """Returns the whole response of a new gateway, whose task gives the lines of answers to each turn."""
+
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                self.rfile.readline()
+                self.rfile.readline()
+                self.wfile.write(b'{"prompt_token_count": 1}\n{"tokens": [1], "text": "hi"}\n' + answers)
+
+        task_port = self.start_server(socketserver.TCPServer(("127.0.0.1", 0), Handler))
+        self.start_node([{"fencing_token": 1, "site": "a", "endpoint": f"127.0.0.1:{task_port}"}])
+        gateway = self.start_script("chat/gateway.py", "--dir", ".", "--site", "a", "--port", 0)
+        with socket.create_connection(("127.0.0.1", int(gateway.stdout.readline().split()[-1])), TIMEOUT_S) as connection:
+            connection.sendall(request)
+            connection.shutdown(socket.SHUT_WR)
+            with connection.makefile("rb") as response:
+                return response.read()
+
+    def test_gateway_rejects_an_incomplete_message(self):
+        response = self.send_raw_request(b"POST /t HTTP/1.1\r\nContent-Length: 10\r\n\r\nhello", b"{}\n")
+
+        self.assertEqual(response.split()[1], b"400")
+
+    def test_gateway_sends_no_chunks_to_http_1_0(self):
+        response = self.send_raw_request(b"POST /t HTTP/1.0\r\nContent-Length: 1\r\n\r\nx", b"{}\n")
+
+        self.assertNotIn(b"Transfer-Encoding", response)
+        self.assertEqual(response.partition(b"\r\n\r\n")[2], b"hi\n")
+
+    def test_gateway_resets_an_incomplete_reply_to_http_1_0(self):
+        with self.assertRaises(ConnectionResetError):
+            self.send_raw_request(b"POST /t HTTP/1.0\r\nContent-Length: 1\r\n\r\nx", b'{"error": "failed", "status": 502}\n')
+
     def test_history_has_each_token_and_a_move_keeps_the_reply(self):
         chunks = self.send_turn("hello")[:-1]
         tokens = [token for chunk in chunks for token in chunk["tokens"]]
