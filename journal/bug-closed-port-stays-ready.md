@@ -10,5 +10,4 @@ Found by a model that tested the executors from outside, by connecting to each `
 
 Every task now has a `PortHealth` from its readiness to its end, and only an open connection excuses a port that no longer listens.
 
-A server's task is first seen listening at the next check, within 1 s. Looking at once would delay the thread that must read `edgebid:stopped` within 75 ms.
-One that closes its port before that check counts as a task that never listens, and stays `ready`.
+A port that closed before the first check needed [a later fix](bug-port-closed-before-first-check.md).

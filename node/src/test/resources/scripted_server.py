@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import sys
+import threading
 import time
 
 tasks = {}
@@ -56,6 +57,13 @@ for line in sys.stdin.buffer:
             sys.exit("cannot serve " + " or ".join(task["parameters"] for task in tasks.values()))
         if behavior == "listen":
             listeners[id] = socket.create_server(("", instruction["port"]))
+        if behavior == "listen-briefly":
+            listener = socket.create_server(("", instruction["port"]))
+            threading.Timer(0.3, listener.close).start()
+        if behavior == "log":
+            print("opening", instruction["parameters"], file=sys.stderr, flush=True)
+        if behavior == "exit":
+            os._exit(1)
         if behavior == "fail":
             print_report("failed", id, "cannot open", instruction["parameters"])
         elif behavior == "garbage":
@@ -73,6 +81,8 @@ for line in sys.stdin.buffer:
             time.sleep(600)
     elif op == "checkpoint":
         print_report("checkpoint", id, *([] if behavior == "stateless" else [tasks[id]["checkpoint"] + "+current"]))
+    elif behavior == "crash-at-stop":
+        sys.exit("cannot stop " + tasks[id]["parameters"])
     elif behavior != "ignore-stop":
         if behavior == "slow-stop":
             wait_for_file("stop")

@@ -2,10 +2,14 @@ package io.edgebid.node.executor;
 
 import io.edgebid.core.model.Timing;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -18,6 +22,7 @@ final class HealthMonitor implements AutoCloseable {
 
     private final Set<ProcessHealth> processes = ConcurrentHashMap.newKeySet();
     private final Set<PortHealth> ports = ConcurrentHashMap.newKeySet();
+    private final BlockingQueue<PortHealth> newReadyPorts = new LinkedBlockingQueue<>();
     private final OomKills oomKills = new OomKills(Path.of("/proc/vmstat"));
     private volatile boolean closed;
 
@@ -27,10 +32,13 @@ final class HealthMonitor implements AutoCloseable {
             while (!closed) {
                 try {
                     listeningPortsConsumer.accept(checkProcesses());
+                    detectListenersUntil(System.nanoTime() + CHECK_INTERVAL);
                 } catch (RuntimeException e) {
                     LOG.warn("cannot check the task processes", e);
+                    LockSupport.parkNanos(CHECK_INTERVAL);
+                } catch (InterruptedException e) {
+                    throw new IllegalStateException("nothing interrupts this thread", e);
                 }
-                LockSupport.parkNanos(CHECK_INTERVAL);
             }
         });
     }
@@ -47,6 +55,12 @@ final class HealthMonitor implements AutoCloseable {
         ports.add(port);
     }
 
+    /** Also looks for the task's listener at once, but not on the caller's thread. It may close before the next check. */
+    void addReadyPort(PortHealth port) {
+        addPort(port);
+        newReadyPorts.add(port);
+    }
+
     void removePort(PortHealth port) {
         ports.remove(port);
     }
@@ -58,6 +72,18 @@ final class HealthMonitor implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+    }
+
+    private void detectListenersUntil(long endNanos) throws InterruptedException {
+        while (endNanos - System.nanoTime() > 0) {
+            PortHealth first = newReadyPorts.poll(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (first != null) {
+                List<PortHealth> batch = new ArrayList<>(List.of(first));
+                newReadyPorts.drainTo(batch);
+                BitSet listening = TcpPorts.readListening();
+                batch.stream().filter(ports::contains).forEach(port -> port.detectListener(listening));
+            }
+        }
     }
 
     /** Returns the listening ports. */

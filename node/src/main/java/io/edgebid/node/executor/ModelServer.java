@@ -84,6 +84,7 @@ final class ModelServer implements CommandProcess.Listener {
     void removeTask(ServerTask task) {
         tasksById.remove(task.getId());
         queue.removeTask(task);
+        secrets.releaseParameters(task.getId());
     }
 
     void queueTask(ServerTask task, boolean urgent) {

@@ -18,7 +18,7 @@ final class PortHealth {
     private volatile String notReadyReason = "";
     private boolean wasClosed;
     /** A reported port at which another program listens, such as a proxy. */
-    private int foreignPort;
+    private volatile int foreignPort;
 
     PortHealth(int port) {
         this.port = port;
@@ -48,21 +48,7 @@ final class PortHealth {
 
     /** A server for one stream may stop listening once it has its connection. */
     void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
-        int reportedPort = endpointPort;
-        if (!listeningPorts.get(port)
-                && listeningPorts.get(reportedPort)
-                && reportedPort != foreignPort
-                && init != null) {
-            // This reads all of the task's descriptors, which is too slow for every check.
-            if (TcpPorts.isListening(init, reportedPort)) {
-                port = reportedPort;
-            } else {
-                foreignPort = reportedPort;
-            }
-        }
-        if (listeningPorts.get(port)) {
-            detectListener();
-        }
+        detectListener(listeningPorts);
         boolean closed = hasStoppedListening(listeningPorts) && !connectedPorts.get(port);
         // One reading can miss a socket while the table changes.
         notReadyReason = closed && wasClosed ? "the process closed port " + port : "";
@@ -75,8 +61,20 @@ final class PortHealth {
     }
 
     /** Blocks. */
-    void detectListener() {
-        if (!hasListened && init != null && TcpPorts.isListening(init, port)) {
+    void detectListener(BitSet listeningPorts) {
+        int reportedPort = endpointPort;
+        if (!listeningPorts.get(port)
+                && listeningPorts.get(reportedPort)
+                && reportedPort != foreignPort
+                && init != null) {
+            // This reads all of the task's descriptors, which is too slow for every check.
+            if (TcpPorts.isListening(init, reportedPort)) {
+                port = reportedPort;
+            } else {
+                foreignPort = reportedPort;
+            }
+        }
+        if (!hasListened && listeningPorts.get(port) && init != null && TcpPorts.isListening(init, port)) {
             hasListened = true;
         }
     }

@@ -58,7 +58,7 @@ final class ProcessHealth {
         if (!hasBeenReady() && model.isReadyOn(event)) {
             port.startChecking(getInit());
             // It may close its port before the next check.
-            port.detectListener();
+            port.detectListener(TcpPorts.readListening());
             recordReport();
             readiness.complete(true);
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +39,13 @@ final class ProcessOutput {
     /** The latest lines, if they were omitted. They often say why a process exits. */
     private final Deque<String> omittedLines = new ArrayDeque<>();
 
-    private volatile String lastErrorLine = "";
-    private volatile String lastOutputLine = "";
+    private volatile Line lastErrorLine = new Line("", 0);
+    private volatile Line lastOutputLine = new Line("", 0);
     private long intervalStartNanos = System.nanoTime();
     private long intervalLineCount;
+
+    /** {@code recordCount} is that of {@link SecretReferences} when the line was read. */
+    private record Line(String text, long recordCount) {}
 
     /** Called on the thread that reads. */
     interface ReportHandler {
@@ -83,7 +87,11 @@ final class ProcessOutput {
 
     /** Returns the last line of standard error, or else of the output that is no report, for {@code last_failure}. */
     String getLastLine() {
-        return toPublicText(lastErrorLine.isEmpty() ? lastOutputLine : lastErrorLine);
+        return Stream.of(lastErrorLine, lastOutputLine)
+                .filter(line -> !line.text().isEmpty() && !secrets.isLineExpired(line.recordCount()))
+                .findFirst()
+                .map(line -> toPublicText(line.text()))
+                .orElse("");
     }
 
     /** Clients see a failure, and the API never returns a task's parameters. */
@@ -164,9 +172,9 @@ final class ProcessOutput {
         }
         String line = decodeLine(bytes);
         if (handler != null) {
-            lastOutputLine = line.isBlank() ? lastOutputLine : line;
+            lastOutputLine = line.isBlank() ? lastOutputLine : new Line(line, secrets.getRecordCount());
         } else {
-            lastErrorLine = line.isBlank() ? lastErrorLine : line;
+            lastErrorLine = line.isBlank() ? lastErrorLine : new Line(line, secrets.getRecordCount());
         }
         logLine(line);
     }

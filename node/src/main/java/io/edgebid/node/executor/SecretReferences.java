@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,13 +24,19 @@ final class SecretReferences {
     private static final int MAX_RECORDED_LENGTH = 8192;
     /** Shorter parameters would match unrelated text. */
     private static final int MIN_PARAMETERS_LENGTH = 8;
-    /** Those of a full model server, and of as many tasks that have ended. */
-    private static final int MAX_PARAMETERS_COUNT = 2 * ProcessExecutorConfig.MAX_EXECUTION_COUNT;
+    /** A line is public only until this many further parameters have been recorded. */
+    private static final int MAX_LINE_AGE = ProcessExecutorConfig.MAX_EXECUTION_COUNT;
+    /** Such a line may also be about a task that had just ended. */
+    private static final int MAX_PARAMETERS_COUNT = 2 * MAX_LINE_AGE;
 
     private final @Nullable Path directory;
     private final Map<String, String> referencesByText = new ConcurrentHashMap<>();
     /** Oldest first. */
     private final SequencedSet<String> recentParameters = new LinkedHashSet<>();
+    /** Those of a model server's current tasks, which are never evicted. */
+    private final Map<String, String> parametersByTaskId = new ConcurrentHashMap<>();
+
+    private final AtomicLong recordCount = new AtomicLong();
 
     SecretReferences(@Nullable Path directory) {
         this.directory = directory;
@@ -48,6 +55,27 @@ final class SecretReferences {
         return result;
     }
 
+    /** Keeps the result of {@link #resolveReferences} redacted until {@link #releaseParameters}. */
+    void retainParameters(String taskId, String parameters) {
+        parametersByTaskId.put(taskId, parameters.strip());
+    }
+
+    synchronized void releaseParameters(String taskId) {
+        String parameters = parametersByTaskId.remove(taskId);
+        if (parameters != null) {
+            recordParameters(parameters);
+        }
+    }
+
+    long getRecordCount() {
+        return recordCount.get();
+    }
+
+    /** Returns whether a line that was read at {@code lineRecordCount} may contain parameters that are now evicted. */
+    boolean isLineExpired(long lineRecordCount) {
+        return recordCount.get() - lineRecordCount > MAX_LINE_AGE;
+    }
+
     /** Programs often print the URL that they cannot open. */
     String redactSecrets(String line) {
         return markSecrets(new Redaction(line)).formatLine();
@@ -56,7 +84,7 @@ final class SecretReferences {
     /** Also replaces each whole copy of a task's parameters, or of one of their lines. */
     synchronized String redactSecretsAndParameters(String line) {
         Redaction redaction = new Redaction(line);
-        recentParameters.stream()
+        Stream.concat(recentParameters.stream(), parametersByTaskId.values().stream())
                 .flatMap(parameters ->
                         Stream.concat(Stream.of(parameters), parameters.lines().map(String::strip)))
                 .filter(text -> text.length() >= MIN_PARAMETERS_LENGTH)
@@ -70,6 +98,7 @@ final class SecretReferences {
     }
 
     private synchronized void recordParameters(String parameters) {
+        recordCount.incrementAndGet();
         recentParameters.addLast(parameters.substring(0, Math.min(parameters.length(), MAX_RECORDED_LENGTH)));
         if (recentParameters.size() > MAX_PARAMETERS_COUNT) {
             recentParameters.removeFirst();

@@ -63,6 +63,8 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     private boolean ready;
     /** The server no longer has the task, or never had it. */
     private boolean stopped;
+    /** The end of its lease, and no planned stop, began its stop. */
+    private boolean leaseExpired;
 
     private String failure = "";
     private boolean notificationQueued;
@@ -212,6 +214,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
 
     @Override
     public synchronized void kill() {
+        leaseExpired |= requested != Stage.STOP;
         stop();
         ModelServer target = server;
         if (target != null && !deadline.isRemoved()) {
@@ -274,7 +277,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
                 parameters = secrets.resolveReferences(
                         getLaunch().assignment().getSpec().getParameters());
             }
-            return takeInstruction(parameters);
+            return takeInstruction(parameters, secrets);
         } catch (IOException e) {
             fail(new FailedStart(String.valueOf(e.getMessage())).getFailure());
             return null;
@@ -300,6 +303,9 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
 
     /** A server that has not {@code failed} was killed because of another task, so this one restarts without a failure. */
     synchronized void handleServerEnd(String reason, boolean failed) {
+        if (requested == Stage.STOP && startSent && failure.isEmpty() && !leaseExpired) {
+            reports.recordInterruptedStop("the model server ended before it had stopped the task");
+        }
         if (failure.isEmpty() && (failed || requested == Stage.PREPARE)) {
             failure = reason;
         }
@@ -315,7 +321,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     public synchronized void onReady() {
         ready = true;
         port.startChecking(requireNonNull(server).getHealth().getInit());
-        context.monitor().addPort(port);
+        context.monitor().addReadyPort(port);
         waitStartNanos = requested == Stage.START ? clock.readNanos() : waitStartNanos;
         notifyWorker();
     }
@@ -355,10 +361,11 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
         return !startSent && requested != Stage.STOP;
     }
 
-    private synchronized @Nullable Instruction takeInstruction(String resolvedParameters) {
+    private synchronized @Nullable Instruction takeInstruction(String resolvedParameters, SecretReferences secrets) {
         if (stopped) {
             return null;
         }
+        secrets.retainParameters(id, resolvedParameters);
         Stage previous = sent;
         sent = requested;
         if (requested == Stage.STOP) {

@@ -72,10 +72,13 @@ final class TaskReports {
 
     /** Notes that the execution could not report its last state. That may have been its first. */
     void recordStopTimeout(int stopTimeoutMs) {
+        recordInterruptedStop("the process was killed at stop_timeout_ms, " + stopTimeoutMs);
+    }
+
+    /** The same for any {@code cause}. The first error stays. */
+    void recordInterruptedStop(String cause) {
         if (checkpointError.isEmpty() && !completed) {
-            checkpointError =
-                    "the process was killed at stop_timeout_ms, %d, so any work after its last checkpoint is lost"
-                            .formatted(stopTimeoutMs);
+            checkpointError = cause + ", so any work after its last checkpoint is lost";
         }
     }
 

@@ -119,6 +119,72 @@ class ModelServerFailureTest extends ModelServerFixture {
     }
 
     @Test
+    void killAtTheStopTimeoutIsACheckpointErrorOfEachStoppingTask() throws Exception {
+        config.put("stop_timeout_ms", 2000);
+        startWorker();
+        ProcessWorker.Task first = startReadyTask("ignore-stop");
+        ProcessWorker.Task second = startReadyTask("ignore-stop");
+        ProcessWorker.Task running = startReadyTask("");
+
+        first.stop();
+        Thread.sleep(500);
+        second.stop();
+
+        assertThat(first.waitUntilEnded().getCheckpointError()).contains("killed at stop_timeout_ms, 2000");
+        assertThat(second.waitUntilEnded().getCheckpointError()).contains("is lost");
+        assertThat(running.waitUntilEnded().getCheckpointError()).isEmpty();
+    }
+
+    @Test
+    void killAtTheEndOfALeaseIsACheckpointErrorOfAnotherStoppingTask() throws Exception {
+        startWorker();
+        ProcessWorker.Task stopping = startReadyTask("ignore-stop");
+        stopping.stop();
+
+        ProcessWorker.Task expiring = worker.startTask(createAssignment("ignore-stop", ""), SHORT_LEASE);
+
+        assertThat(expiring.waitUntilEnded().getCheckpointError()).isEmpty();
+        assertThat(stopping.waitUntilEnded().getCheckpointError()).contains("before it had stopped the task");
+    }
+
+    @Test
+    void crashDuringAStopIsACheckpointErrorOfTheStoppingTask() throws Exception {
+        startWorker();
+        ProcessWorker.Task running = startReadyTask("");
+        ProcessWorker.Task stopping = startReadyTask("crash-at-stop");
+
+        stopping.stop();
+
+        assertThat(stopping.waitUntilEnded().getCheckpointError()).contains("before it had stopped the task");
+        assertThat(running.waitUntilEnded().getCheckpointError()).isEmpty();
+    }
+
+    @Test
+    void failureRevealsNoParametersOfATaskThatHasOutlivedManyOthers() throws Exception {
+        startWorker();
+        ProcessWorker.Task camera = startReadyTask("rtsp://admin:hunter2@camera");
+        prepareAndCancelTasks(1000);
+
+        startTask("crash");
+
+        assertThat(camera.waitUntilEnded().getFailure())
+                .contains("its last line: cannot serve {parameters}")
+                .doesNotContain("hunter2");
+    }
+
+    @Test
+    void failureRevealsNoParametersInALineOfATaskThatEndedLongAgo() throws Exception {
+        startWorker();
+        ProcessWorker.Task camera = startReadyTask("log rtsp://admin:hunter2@camera");
+        camera.stop();
+        camera.waitUntilEnded();
+        prepareAndCancelTasks(1000);
+
+        assertThat(startTask("exit").waitUntilEnded().getFailure())
+                .isEqualTo("the model server failed: the command exited with status 1");
+    }
+
+    @Test
     void crashFailsEveryTaskAndRevealsNoParametersOrSecrets() throws Exception {
         Path secret = Files.writeString(
                 Files.createDirectory(directory.resolve("secrets")).resolve("key"), "hunter2");
@@ -210,6 +276,19 @@ class ModelServerFailureTest extends ModelServerFixture {
         assertThat(status.getEndpoint()).isEqualTo("rtsp://127.0.0.1/garbage");
         assertThat(status.getCheckpointError()).isNotEmpty();
         assertServerStillRuns(other);
+    }
+
+    /** Each task has other parameters. */
+    private void prepareAndCancelTasks(int taskCount) {
+        for (int index = 0; index < taskCount; index++) {
+            ServerTask task = (ServerTask) prepareTask(createAssignment("session " + index, ""));
+            while (!task.isPrepared()) {
+                assertThat(task.getFailure()).isEmpty();
+                LockSupport.parkNanos(100_000);
+            }
+            worker.runOnLoop((_, _) -> task.cancel());
+            task.getEnd().join();
+        }
     }
 
     private void assertServerStillRuns(ProcessWorker.Task task) throws InterruptedException {

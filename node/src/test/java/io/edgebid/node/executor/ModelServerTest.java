@@ -21,6 +21,7 @@ import io.edgebid.node.config.SecretFiles;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -279,6 +280,25 @@ class ModelServerTest extends ModelServerFixture {
         assertThat(listening.waitUntilNotReady().getNotReadyReason()).contains("closed port");
         assertThat(other.listStatuses())
                 .allMatch(status -> status.getNotReadyReason().isEmpty());
+    }
+
+    @Test
+    void taskThatClosesItsPortBeforeThePeriodicCheckIsNotReady() throws Exception {
+        model.put("server", Map.of("max_tasks", 9, "weights_mib", 0));
+        startWorker();
+        List<ProcessWorker.Task> tasks = new ArrayList<>();
+        for (int index = 0; index < 9; index++) {
+            tasks.add(startTask("listen-briefly"));
+            tasks.getLast().waitForStatus(_ -> listOperations().size() == tasks.size());
+            Thread.sleep(320);
+        }
+
+        // They listen in turn for 0.3 s, so the periodic checks find at most four. A stalled host may miss some.
+        worker.waitUntil(() -> tasks.stream()
+                        .map(task -> task.listStatuses().getLast().getNotReadyReason())
+                        .filter(reason -> reason.contains("closed port"))
+                        .count()
+                >= 5);
     }
 
     @Test

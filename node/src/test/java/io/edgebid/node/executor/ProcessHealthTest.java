@@ -176,6 +176,26 @@ class ProcessHealthTest {
     }
 
     @Test
+    void reportedPortThatClosesBeforeThePeriodicCheckClearsReady() throws Exception {
+        Prerequisites.requireProgram("python3");
+        String script = """
+                import os, socket, time
+                with socket.create_server(('', 0)) as listener:
+                    print('edgebid:ready 127.0.0.1:%d' % listener.getsockname()[1], flush=True)
+                    while not os.path.exists('close'): time.sleep(0.01)
+                time.sleep(600)
+                """;
+        models.put("model", Map.of("command", List.of("python3", "-c", script)));
+        startWorker();
+        Task task = worker.startTask("model");
+        task.waitUntilReady();
+
+        Files.createFile(directory.resolve("close"));
+
+        assertThat(task.waitUntilNotReady().getNotReadyReason()).contains("closed port");
+    }
+
+    @Test
     void portThatClosesDuringASlowStopClearsReady() throws Exception {
         Prerequisites.requireProgram("python3");
         String script = "import signal, socket, sys, time; listener = socket.create_server(('', int(sys.argv[1])));"
