@@ -367,7 +367,7 @@ class ClientCommandTest implements NodeService {
     @Override
     public void forceRecovery(Consumer<RecoveryResult> onResult) {
         recoveryRequested = true;
-        onResult.accept(new RecoveryResult(true, "recovered"));
+        onResult.accept(new RecoveryResult(RecoveryResult.Status.RECOVERED, "recovered"));
     }
 
     private int runCommand(String commandLine) {

@@ -162,7 +162,10 @@ final class CallExecution<T> implements RetryLoop.Environment {
         }
         Problem problem = parseBody(response, Problem.class);
         if (response.status() >= 500 || !recordRejection(problem)) {
-            serverProblem = problem;
+            // A later rejection does not explain why the outcome is unknown.
+            if (serverProblem == null || response.status() >= 500) {
+                serverProblem = problem;
+            }
             recordFailure(nodeIndex, problem.detail());
         } else {
             result.completeExceptionally(new ApiException(problem));

@@ -244,6 +244,20 @@ class SiteClientTest {
     }
 
     @Test
+    void refusedRecoveryDoesNotHideAnEarlierUnknownOutcome() throws Exception {
+        var answer = client.recoverSite();
+        first.answerRequest(ProblemType.UNAVAILABLE.createProblem("it may still take effect"));
+        second.answerRequest(ProblemType.RECOVERY_REFUSED.createProblem("the site has a leader"));
+
+        assertThatThrownBy(answer::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        failure -> assertThat(failure.getProblem())
+                                .isEqualTo(ProblemType.UNAVAILABLE.createProblem("it may still take effect")));
+    }
+
+    @Test
     void failsOnceEveryAttemptIsRejected() throws Exception {
         var answer = client.offloadTask("a");
         HttpExchange original = first.takeRequest();

@@ -188,10 +188,10 @@ final class ApiRoutes {
             return;
         }
         service.forceRecovery(result -> {
-            if (result.recovered()) {
-                responder.sendJson(new RecoveryAnswer(result.detail()));
-            } else {
-                responder.sendProblem(ProblemType.RECOVERY_REFUSED.createProblem(result.detail()));
+            switch (result.status()) {
+                case RECOVERED -> responder.sendJson(new RecoveryAnswer(result.detail()));
+                case REFUSED -> responder.sendProblem(ProblemType.RECOVERY_REFUSED.createProblem(result.detail()));
+                case UNKNOWN -> responder.sendProblem(ProblemType.UNAVAILABLE.createProblem(result.detail()));
             }
         });
     }

@@ -5,6 +5,7 @@ import io.edgebid.node.proto.PeerStatus;
 import io.edgebid.node.proto.PeerStatusOrBuilder;
 import io.edgebid.node.proto.ReplicationMessage;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
+import io.edgebid.node.replication.ReplicatedLog.RecoveryResult.Status;
 import java.util.function.Consumer;
 
 /** One operator's order: checks that no reachable node has a leader, then lets them recover without the others. */
@@ -41,16 +42,27 @@ final class ForcedRecovery {
             sendRequests(PeerStatus.Request.PROBE);
         } else if (LogOrder.isNewer(group, oldGroup)) {
             onResult.accept(new RecoveryResult(
-                    true, "Started a new group with voters " + local.getVoters() + " from the newest reachable log."));
+                    Status.RECOVERED,
+                    "Started a new group with voters " + local.getVoters() + " from the newest reachable log."));
         } else if (hasOldLeader()) {
-            onResult.accept(new RecoveryResult(false, "The site has a quorum and needs no recovery."));
+            boolean ordered = pollCount > SURVEY_POLL_COUNT;
+            onResult.accept(
+                    ordered
+                            ? createUnknownResult("The old group elected a leader after the recovery had begun.")
+                            : new RecoveryResult(Status.REFUSED, "The site has a quorum and needs no recovery."));
         } else if (local.getLoop().nanoTime() >= deadlineNanos) {
-            onResult.accept(new RecoveryResult(
-                    false, "No new group has committed within 5 s. Check the site's status before trying again."));
+            onResult.accept(createUnknownResult("No new group has committed within 5 s."));
         } else {
             recovery.permitForcedRecovery(local.getLoop().nanoTime());
             sendRequests(PeerStatus.Request.FORCE_RECOVERY);
         }
+    }
+
+    /** A node that has got the order may have left the old group, and may found the new one later. */
+    private static RecoveryResult createUnknownResult(String cause) {
+        return new RecoveryResult(
+                Status.UNKNOWN,
+                cause + " The recovery may still take effect: check the site's status before trying again.");
     }
 
     private boolean hasOldLeader() {

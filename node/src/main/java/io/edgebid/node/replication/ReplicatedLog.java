@@ -76,5 +76,17 @@ public interface ReplicatedLog extends Quorum {
     void stop(Runnable onStopped);
 
     /** What {@link #forceRecovery} did, with a sentence for the operator. */
-    record RecoveryResult(boolean recovered, String detail) {}
+    record RecoveryResult(Status status, String detail) {
+        public enum Status {
+            RECOVERED,
+            /** No node has got the order, so nothing has changed. */
+            REFUSED,
+            /** The order may still take effect. */
+            UNKNOWN
+        }
+
+        public boolean recovered() {
+            return status == Status.RECOVERED;
+        }
+    }
 }

@@ -237,10 +237,12 @@ class ApiRoutesTest {
 
     @Test
     void reportsRecoveryResult() throws IOException {
-        server.recoveryResult = new RecoveryResult(true, "new group");
+        server.recoveryResult = new RecoveryResult(RecoveryResult.Status.RECOVERED, "new group");
         assertThat(server.sendRequest("POST /v1/site/recover", "").body()).isEqualTo("{\"detail\":\"new group\"}");
-        server.recoveryResult = new RecoveryResult(false, "has a quorum");
+        server.recoveryResult = new RecoveryResult(RecoveryResult.Status.REFUSED, "has a quorum");
         assertThat(server.sendRequest("POST /v1/site/recover", "").status()).isEqualTo(409);
+        server.recoveryResult = new RecoveryResult(RecoveryResult.Status.UNKNOWN, "timed out");
+        assertThat(server.sendRequest("POST /v1/site/recover", "").status()).isEqualTo(503);
     }
 
     @Test

@@ -121,7 +121,7 @@ class Http2ApiConnectionTest {
 
     @Test
     void doesNotStartARecoveryPastItsTimeout() throws InterruptedException {
-        server.recoveryResult = new RecoveryResult(true, "new group");
+        server.recoveryResult = new RecoveryResult(RecoveryResult.Status.RECOVERED, "new group");
         client.sendRequest(OFFLOAD, "edgebid-sent-ms", "5000").body().join();
         Thread.sleep(300);
 

@@ -218,7 +218,8 @@ class VoterRestartTest {
     void refusesForcedRecoveryWithQuorum() {
         site.awaitLeader().crash();
         assertThat(forceRecovery(4))
-                .isEqualTo(new RecoveryResult(false, "The site has a quorum and needs no recovery."));
+                .isEqualTo(new RecoveryResult(
+                        RecoveryResult.Status.REFUSED, "The site has a quorum and needs no recovery."));
         assertThat(site.awaitLeader().replica.groupEpoch).isZero();
     }
 
@@ -247,6 +248,19 @@ class VoterRestartTest {
         site.runFor(1000);
         assertThat(site.nodes.subList(0, 2)).noneMatch(node -> node.replica.leading);
         assertEntryCount(10);
+    }
+
+    @Test
+    void forcedRecoveryThatTakesEffectAfterItsTimeoutIsNotReportedAsRefused() {
+        site.nodes.stream().filter(node -> node.index != 2).forEach(SimulatedNode::crash);
+        site.nodes.get(2).syncNanos = 1500 * SimulatedSite.MILLISECOND;
+        List<RecoveryResult> results = new ArrayList<>();
+        site.nodes.get(2).log.forceRecovery(results::add);
+        site.runUntil(20_000, () -> !results.isEmpty());
+        site.nodes.get(2).syncNanos = 0;
+
+        assertThat(site.awaitLeader().replica.groupEpoch).isPositive();
+        assertThat(results).extracting(RecoveryResult::status).containsExactly(RecoveryResult.Status.UNKNOWN);
     }
 
     @Test

@@ -106,6 +106,6 @@ class ReplyFuzzTest implements NodeService {
 
     @Override
     public void forceRecovery(Consumer<RecoveryResult> onResult) {
-        onResult.accept(new RecoveryResult(false, "the site has a quorum"));
+        onResult.accept(new RecoveryResult(RecoveryResult.Status.REFUSED, "the site has a quorum"));
     }
 }
