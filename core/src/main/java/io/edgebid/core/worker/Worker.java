@@ -225,11 +225,13 @@ public final class Worker {
             reportSender.accept(createReport(nowNanos).build());
         }
         for (Assignment assignment : command.getPreparationsList()) {
-            // The leader repeats a preparation until it is accepted. It may also have released one before this command
-            // left.
+            // The leader repeats a preparation until it is accepted. It may also have released or started one before
+            // this command left.
             if (hasLease(nowNanos)
                     && !executions.isAwaitingKill(assignment.getMachine())
-                    && command.getPreparedHoldIdsList().contains(assignment.getHoldId())) {
+                    && command.getPreparedHoldIdsList().contains(assignment.getHoldId())
+                    && command.getStartsList().stream()
+                            .noneMatch(start -> start.getHoldId() == assignment.getHoldId())) {
                 preparations.prepareExecution(assignment, nowNanos);
             }
         }

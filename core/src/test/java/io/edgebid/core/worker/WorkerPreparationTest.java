@@ -58,6 +58,19 @@ class WorkerPreparationTest {
     }
 
     @Test
+    void preparationThatItsOwnCommandStartsIsIgnored() {
+        worker.handleCommand(
+                createGrant(1, 0)
+                        .addPreparedHoldIds(HOLD_ID)
+                        .addPreparations(createRevision(10, "a"))
+                        .addStarts(TASK.toBuilder().setExecutionId(1))
+                        .build(),
+                0);
+
+        assertThat(calls).containsExactly("start");
+    }
+
+    @Test
     void modelLoadsWhileTheBlobIsFetched() {
         sendPreparation(
                 1,
