@@ -22,6 +22,9 @@ The client's sockets now have `SO_LINGER` 0, so a close or the end of the proces
 **What stays.** Another client's request can still arrive that late. Without a send time, a node cannot tell it from a new one. With one, 3 s after 150 s of idleness are within
 the 2% that two clocks may drift, so rejecting it would also reject every request of a slow clock.
 `DelayedCancelTest` shows it with an HTTP/1.1 client that has closed its connection in order, and is expected to fail.
-Untried: a node could check that the client still listens before it executes a cancel. A FIN alone does not show that, since a client may half-close.
+No node can prevent that by itself. A client that has given up and keeps its socket open, as behind a proxy, sends the same bytes and acknowledgements as one whose request is new and who waits.
+A close helps only in part. Its FIN can arrive after the cancel has been executed, and a client that half-closes sends one too.
+Writing an interim response and waiting for a reset would detect a closed socket, at one more round trip for each cancel. That was not built, since it leaves the open socket.
+A client that repeats its cancel with the same idempotency key is safe: the late one is then a duplicate.
 
 **Cost.** A node that is silent from an attempt to its call's deadline loses the connection 1 s earlier, and needs a new handshake.

@@ -21,6 +21,7 @@ Rejected: dating the snapshot by the first entry after it. A paused sender dates
 
 If all voters restart at once, the age of each row on their disks is unknown, so its 10 minutes start again, less its age in the last snapshot. No monotonic clock spans that restart, and a wall clock
 that was set forward would expire keys early. A periodic record of the elapsed time would save all but the downtime, at the price of commits at an idle site; it was not built.
+It would shorten the refusal and not end it: after a power cut of 5 s and one of 10 minutes the disks are the same, and the first must still refuse the id.
 
 ## Test
 

@@ -110,6 +110,46 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
         assertExecutionsInTurn(ORIGIN, ORIGIN);
     }
 
+    @Test
+    void restoredOriginWaitsForAHostAndWitnessThatOnlyItsLedgerNames() throws IOException {
+        restoreWithoutHostAndWitness(/* stopped= */ false);
+
+        assertExecutionsInTurn(HOST);
+    }
+
+    @Test
+    void removingADeletedHostAgainRestartsItsTasksAfterARestore() throws IOException {
+        restoreWithoutHostAndWitness(/* stopped= */ true);
+
+        removeSite(HOST, ORIGIN);
+        city.advanceMillis(4000);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: an origin cannot tell deleted sites from those that its outdated files lack",
+            withExceptions = AssertionError.class)
+    void restoreRestartsTheTasksOfADeletedHostAndWitness() throws IOException {
+        restoreWithoutHostAndWitness(/* stopped= */ true);
+
+        assertExecutionsInTurn(HOST, ORIGIN);
+    }
+
+    private void restoreWithoutHostAndWitness(boolean stopped) throws IOException {
+        startCity(WITNESS);
+        submitToHost();
+        backUpSite(ORIGIN);
+        if (stopped) {
+            List.of(HOST, WITNESS).forEach(site -> city.listNodes(site).forEach(SimulatedNode::cutPower));
+        }
+        city.partitionSites(ORIGIN);
+        restoreSite(ORIGIN);
+        replaceDirectory(List.of(HOST, WITNESS), ORIGIN);
+        city.advanceMillis(30_000);
+    }
+
     private void restoreWithoutSites(String... omittedSites) throws IOException {
         city.submitTask(ORIGIN, createTask(TASK));
         backUpSite(ORIGIN);
