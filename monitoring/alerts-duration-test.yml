@@ -48,6 +48,41 @@ tests:
         eval_time: 3h55m
         exp_samples: [{labels: '{}', value: 210}]
 
+  - name: the node with a duplicate cannot be scraped from 10m to 4h, and then is healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid-a",instance="a0"}', values: 1x260}
+      - {series: 'up{job="edgebid-a",instance="a1"}', values: 1x9 0x229 1x20}
+      - {series: 'edgebid_leader{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x260}
+      - {series: 'edgebid_site_assigned_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x260}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a"}', values: 1x260}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a1",site="a",node="1",origin="a"}', values: 1x9 stale}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a",task="t"}', values: 1x260}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a1",site="a",node="1",origin="a",task="t"}', values: 1x9 stale}
+    promql_expr_test:
+      - expr: sum by (alertname) (count_over_time(ALERTS{promise="P2",alertstate="firing"}[229m30s]))
+        eval_time: 3h55m
+        exp_samples:
+          - {labels: '{alertname="EdgebidDuplicateExecutions"}', value: 230}
+          - {labels: '{alertname="EdgebidTaskRunsTwice"}', value: 230}
+      - {expr: ALERTS, eval_time: 4h1m, exp_samples: []}
+
+  - name: a duplicate ends at 10m, while a node without executions is down, and its own node goes down at 15m
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid-a",instance="a0"}', values: 1x20}
+      - {series: 'up{job="edgebid-a",instance="a1"}', values: 1x14 0x5}
+      - {series: 'up{job="edgebid-a",instance="a2"}', values: 1x5 0x14}
+      - {series: 'edgebid_leader{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x20}
+      - {series: 'edgebid_site_assigned_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x20}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a"}', values: 1x20}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a1",site="a",node="1",origin="a"}', values: 1x9 stale}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a",task="t"}', values: 1x20}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a1",site="a",node="1",origin="a",task="t"}', values: 1x9 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{promise="P2",alertstate="firing"})', eval_time: 9m, exp_samples: [{labels: '{}', value: 2}]}
+      - {expr: 'count_over_time(ALERTS{promise="P2"}[9m30s])', eval_time: 20m, exp_samples: []}
+
   - name: a dead site leaves the configuration at 2h
     interval: 1m
     input_series:

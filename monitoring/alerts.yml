@@ -37,6 +37,16 @@ groups:
           max by (site) (edgebid_site_ledger_index
             or (last_over_time(edgebid:site_ledger_index:max[1h]) and on (site) edgebid:site:last))
 
+      # The nodes that run what an alert on duplicates counts. While one cannot be scraped, the alert keeps its state.
+      - record: edgebid:duplicate_node:last
+        expr: |
+          group by (job, instance, site, task) (
+              label_replace(group by (job, instance, origin) (edgebid_executions), "site", "$1", "origin", "(.*)")
+                and on (site) ALERTS{alertname="EdgebidDuplicateExecutions"}
+              or label_replace(group by (job, instance, origin, task) (edgebid_task_executions), "site", "$1", "origin", "(.*)")
+                and on (site, task) ALERTS{alertname="EdgebidTaskRunsTwice"})
+            or (last_over_time(edgebid:duplicate_node:last[1h]) and on (job, instance) up == 0)
+
       - alert: EdgebidOvercommitted
         expr: max by (site, resource) (edgebid:site:last{name="edgebid_site_max_reserved_ratio"}) > 1
         labels: {severity: critical, promise: P1}
@@ -51,7 +61,9 @@ groups:
           min_over_time((sum by (site) (label_replace(sum by (origin) (edgebid_executions), "site", "$1", "origin", "(.*)"))
               or 0 * edgebid:site:known)[2m:15s])
             > on (site) max by (site) (max_over_time(edgebid_site_assigned_tasks[3m]))
-            or on (site) (edgebid:site:leaderless
+            or on (site) (
+              (edgebid:site:leaderless or on (site)
+                group by (site) (edgebid:duplicate_node:last{task=""} and on (job, instance) up == 0))
               and on (site) ALERTS{alertname="EdgebidDuplicateExecutions", alertstate="firing"})
         for: 1m
         labels: {severity: critical, promise: P2}
@@ -63,6 +75,8 @@ groups:
         expr: |
           sum by (site, task) (
             label_replace(sum by (origin, task) (edgebid_task_executions), "site", "$1", "origin", "(.*)")) > 1
+            or on (site, task) (group by (site, task) (edgebid:duplicate_node:last and on (job, instance) up == 0)
+              and on (site, task) ALERTS{alertname="EdgebidTaskRunsTwice", alertstate="firing"})
         for: 1m
         labels: {severity: critical, promise: P2}
         annotations:

@@ -1,0 +1,13 @@
+# Alerts on duplicates resolved when the duplicate's node became unreachable
+
+**Found by** a model that tested the clients and connectors from outside, by reading the rules.
+
+**How it showed.** In `promtool test rules`, `EdgebidTaskRunsTwice` and `EdgebidDuplicateExecutions` resolved at the first failed scrape of a node with one of the two executions.
+
+**Cause.** Both count current series. Carrying an unreachable node's counts forward, as for the other alerts, would make each restart after a crash a duplicate.
+
+**Fix.** A rule records the nodes that a pending or firing alert counts. A firing alert keeps its state while one of them cannot be scraped.
+
+**Tests.** Two cases in `monitoring/alerts-duration-test.yml`. The first fails without the fix, and the second checks that no other outage holds or raises the alerts.
+
+**Cost.** If that node has died, and so ended the duplicate, the alert lasts until the node returns or leaves Prometheus's configuration.
