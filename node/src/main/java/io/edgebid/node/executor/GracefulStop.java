@@ -44,6 +44,8 @@ final class GracefulStop {
     /** The filters that were spared at half of the timeout, each with the last time at which a process wrote to it. */
     private final Map<ProcessHandle, Long> writerNanosByFilter = new HashMap<>();
 
+    private Map<ProcessHandle, Integer> namedPipeDescriptorsByReader = Map.of();
+
     /**
      * @param init the first process of the task's PID namespace
      * @param end completes when the task has exited or must be killed
@@ -58,6 +60,9 @@ final class GracefulStop {
     boolean stopWithin(int timeoutMs, PollBackoff backoff) {
         // It would exit with the command, and the kernel would then kill the descendants.
         sendSignal(init, SIGSTOP);
+        // Before any writer exits, since its reader may then still have input.
+        namedPipeDescriptorsByReader =
+                NamedPipes.findReaders(ChildProcesses.streamDescendants(init).toList());
         long startNanos = clock.readNanos();
         long timeoutNanos = MILLISECONDS.toNanos(timeoutMs);
         boolean signaledAll = false;
@@ -97,7 +102,16 @@ final class GracefulStop {
 
     private void terminateOutermost(List<ProcessHandle> processes) {
         for (ProcessHandle process : processes) {
-            if (!signaled.contains(process) && !isFilter(process)) {
+            if (signaled.contains(process)) {
+                continue;
+            }
+            if (isFilter(process)) {
+                // It may be the parent of its writer, which would never become an orphan.
+                String input = readInput(process);
+                terminateOutermost(ChildProcesses.listChildren(process).stream()
+                        .filter(child -> streamOutputs(child).anyMatch(input::equals))
+                        .toList());
+            } else {
                 // Before the signal, since a handler may ignore further ones while it forwards the first.
                 boolean ignored = containsSigterm(process, IGNORED_SIGNALS);
                 terminate(process);
@@ -115,10 +129,10 @@ final class GracefulStop {
             return;
         }
         Set<String> outputs = ChildProcesses.streamDescendants(init)
-                .flatMap(process -> Stream.of(readDescriptor(process, 1), readDescriptor(process, 2)))
+                .flatMap(GracefulStop::streamOutputs)
                 .collect(Collectors.toSet());
         for (Map.Entry<ProcessHandle, Long> filter : writerNanosByFilter.entrySet()) {
-            if (outputs.contains(readDescriptor(filter.getKey(), 0))) {
+            if (outputs.contains(readInput(filter.getKey()))) {
                 filter.setValue(elapsedNanos);
             } else if (elapsedNanos - filter.getValue() >= filterTimeoutNanos) {
                 terminate(filter.getKey());
@@ -136,10 +150,18 @@ final class GracefulStop {
 
     /** A later stage of a pipeline, such as tee, must still pass on the checkpoint. It ends with its input. */
     private boolean isFilter(ProcessHandle process) {
-        String input = readDescriptor(process, 0);
-        return input.startsWith("pipe:")
-                && !input.equals(readDescriptor(init, 0))
-                && !containsSigterm(process, HANDLED_SIGNALS);
+        String input = readInput(process);
+        boolean readsPipe = namedPipeDescriptorsByReader.containsKey(process)
+                || (input.startsWith("pipe:") && !input.equals(readDescriptor(init, 0)));
+        return readsPipe && !containsSigterm(process, HANDLED_SIGNALS);
+    }
+
+    private static Stream<String> streamOutputs(ProcessHandle process) {
+        return Stream.of(readDescriptor(process, 1), readDescriptor(process, 2));
+    }
+
+    private String readInput(ProcessHandle process) {
+        return readDescriptor(process, namedPipeDescriptorsByReader.getOrDefault(process, 0));
     }
 
     private static boolean containsSigterm(ProcessHandle process, Pattern maskPattern) {
@@ -148,7 +170,7 @@ final class GracefulStop {
     }
 
     /** Returns what the file descriptor refers to, or an empty text if it is closed. */
-    private static String readDescriptor(ProcessHandle process, int descriptor) {
+    static String readDescriptor(ProcessHandle process, int descriptor) {
         try {
             return Files.readSymbolicLink(getPath(process, "fd/" + descriptor)).toString();
         } catch (IOException _) {

@@ -65,6 +65,30 @@ class ProcessStopTest {
         assertFinalCheckpoints(Map.of("stop_timeout_ms", 6000), Map.of("pipeline", "(" + task + ") | tee /dev/null"));
     }
 
+    @Test
+    void namedPipePassesOnTheFinalCheckpoint() throws Exception {
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 60_000),
+                Map.of(
+                        "redirected", "mkfifo first; tee /dev/null < first & sh task.sh 0.3 > first",
+                        "parent", "mkfifo fourth; sh task.sh 0.3 > fourth & exec cat fourth",
+                        "argument", "mkfifo second; cat second & sh task.sh 0.3 > second",
+                        "removed",
+                                "mkfifo third; trap 'rm third; exit' TERM; cat third & sh task.sh 0.3 > third & wait"));
+    }
+
+    /** A filter would get its signal only after half of the timeout, which is longer than the test waits. */
+    @Test
+    void processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce() throws Exception {
+        String start = "echo edgebid:checkpoint final; echo edgebid:ready; ";
+
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 60_000),
+                Map.of(
+                        "device", "sleep 600 > /dev/null & sleep 600 < /dev/null & " + start + "wait",
+                        "no-writer", "mkfifo input; exec 3<> input; exec < input; " + start + "exec sleep 600"));
+    }
+
     /** Such a task has no handler, and so looks like a filter. */
     @Test
     void taskThatHasReadAPipeToItsEndGetsSigterm() throws Exception {

@@ -1,0 +1,15 @@
+# A named pipe dropped the final checkpoint
+
+**Found by** a model that tested the clients and connectors from outside.
+
+**How it showed.** With `mkfifo f; tee log < f & task > f`, every planned move lost the final state, with no `checkpoint_error`.
+
+**Cause.** A stop [spared a filter](bug-pipeline-drops-final-checkpoint.md) only if its input was an anonymous pipe, so `tee` got SIGTERM together with the task.
+
+**Fix.** A process without a handler is also a filter if it reads a named pipe that is another process's standard output or error when the stop begins.
+The descriptor need not be standard input, as in `cat f`. If a filter is its writer's parent, as in `task > f & exec cat f`, the writer gets SIGTERM at once.
+
+**Tests.** `ProcessStopTest.namedPipePassesOnTheFinalCheckpoint` fails without the fix. `processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce` checks for false positives.
+
+**Cost.** Each stop first reads two links of each of the task's processes. A reader that opens its pipe again at the end of its input, or that holds it open for writing too, is not covered:
+the first gets SIGTERM only after half of `stop_timeout_ms`, and the second gets it at once.
