@@ -11,7 +11,10 @@ A backoff for each spec alone was not built: a recall and a drain move the same 
 
 A preparation that took over 60 s to fail outlasted the previous penalty, so each failure counted as the first and was retried at once. The record says that it is not, and it now gets the full delay.
 
+A model that tested those fixes from outside found that failures after 25 to 60 s still blocked a drain for 126 s. Their first delays were 0 to 2 s, and a source asks for no move until 2 s after the last notice of a preparation.
+An update now waits at least 3 s after each failure. Aborting the retry for the drain was not built: a drain that finds no room would then abort every retry, also one that would succeed and empty the site.
+
 **Test.** `FailingPreparationTest`.
 
 **Cost.** A task whose preparations fail for several causes makes sites load its model more often, by the number of causes.
-After a failover of the origin, the next failure of a failed update delays it by 30 s. A drain still waits for a retry that is under way.
+After a failover of the origin, the next failure of a failed update delays it by 30 s. An update tries its second winner 3 s later. A drain or SIGTERM still waits for the one preparation that is under way.

@@ -25,6 +25,9 @@ final class FailedWinners {
     /** An acknowledged offload then ends within its 10 s once the fault is over. */
     private static final long MAX_ACKNOWLEDGED_DELAY = Timing.fromMillis(2000);
 
+    /** A source asks for no other move until it has forgotten the preparation, and then needs a turn. */
+    private static final long MIN_UPDATE_DELAY = Timing.READINESS_TIMEOUT + Timing.PLANNING_INTERVAL;
+
     /** One spec of one submission of a task. Its failures say nothing about another. */
     private record Version(long firstEpoch, TaskSpec spec) {}
 
@@ -60,6 +63,9 @@ final class FailedWinners {
         if (last == null && Placements.isForFailedUpdate(task, winner)) {
             // This preparation outlasted the previous penalty. Retries without a delay would block every other move.
             delayNanos = PENALTY_DURATION / 2;
+        }
+        if (winner.getCause() == MoveCause.MOVE_CAUSE_UPDATE) {
+            delayNanos = Math.max(delayNanos, MIN_UPDATE_DELAY);
         }
         backoffs.put(winner.getCause(), new Backoff(context.getNowNanos(), delayNanos));
         Penalty penalty = new Penalty(failures.build(), backoffs);

@@ -37,14 +37,7 @@ class FailingPreparationTest extends AbstractUpdateTest {
     @Test
     void drainDoesNotWaitForAnUpdateThatFailsSlowly() {
         startReadyTaskAt(HOST, createTask(TASK));
-        for (String site : List.of(ORIGIN, HOST, SPARE)) {
-            city.getNode(site, WORKER)
-                    .getProcessModel()
-                    .setPreparationFailures(
-                            assignment -> assignment.getSpec().getModel().equals("broken")
-                                    ? Timing.fromMillis(70_000)
-                                    : Long.MAX_VALUE);
-        }
+        setFailingModel(brokenVersion.getModel(), 70_000);
         stallPreparations(80_000);
         assertThat(putTask(brokenVersion).getPreparing()).isTrue();
         city.advanceMillis(75_000);
@@ -55,6 +48,24 @@ class FailingPreparationTest extends AbstractUpdateTest {
         assertThat(city.listRunningSites(TASK)).hasSize(1).doesNotContain(HOST);
         assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
         // The update is retried for good, and the checker takes an open preparation for a leak.
+        city.cancelTask(ORIGIN, TASK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void drainWaitsOnlyForThePreparationThatIsUnderWay(String site) {
+        startReadyTaskAt(site, createTask(TASK));
+        setFailingModel(brokenVersion.getModel(), 25_000);
+        stallPreparations(30_000);
+        assertThat(putTask(brokenVersion).getPreparing()).isTrue();
+        city.advanceMillis(5000);
+
+        city.sendDrainRequest(site, DrainRequest.newBuilder().setDraining(true));
+        // The rest of the failing preparation, and the old version's own.
+        city.advanceMillis(20_000 + 30_000 + 6000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1).doesNotContain(site);
+        assertThat(getTask().getDelayedMove()).isEqualTo(MoveCause.MOVE_CAUSE_UPDATE);
         city.cancelTask(ORIGIN, TASK);
     }
 
@@ -121,12 +132,16 @@ class FailingPreparationTest extends AbstractUpdateTest {
     }
 
     private void setFailingModel(String model) {
+        setFailingModel(model, 100);
+    }
+
+    private void setFailingModel(String model, double failureDelayMillis) {
         List.of(ORIGIN, HOST, SPARE)
                 .forEach(site -> city.getNode(site, WORKER)
                         .getProcessModel()
                         .setPreparationFailures(
                                 assignment -> assignment.getSpec().getModel().equals(model)
-                                        ? Timing.fromMillis(100)
+                                        ? Timing.fromMillis(failureDelayMillis)
                                         : Long.MAX_VALUE));
     }
 }
