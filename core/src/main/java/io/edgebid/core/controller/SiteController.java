@@ -327,6 +327,7 @@ public final class SiteController {
         }
         if (components.router.receive(components.peers.getPeer(site), envelope, arrivalNanos)) {
             components.manager.handleLeaderChange(site);
+            components.bidder.handleLeaderChange(site);
             components.origin.handleLeaderChange(site);
             components.host.handleLeaderChange(site);
             components.statusRelay.handleLeaderChange(site);

@@ -24,6 +24,7 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.Tombstone;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ public final class Bidder {
 
     /** The bids whose machine had not loaded the model. */
     private final Map<Long, Bid> coldBidsByHoldId = new LinkedHashMap<>();
+
+    /** A hold with a lower id was announced by an earlier leader of that origin. */
+    private final Map<String, Long> firstHoldIdsByOrigin = new HashMap<>();
 
     private final GrowthMeter growthMeter;
     private long reviewedChangeCount;
@@ -110,6 +114,10 @@ public final class Bidder {
             return;
         }
         DeclineReason reason = tryBid(origin, announcement);
+        if (reason == DeclineReason.DECLINE_REASON_HELD
+                && removeOrphanedHolds(origin, announcement.getSpec().getId())) {
+            reason = tryBid(origin, announcement);
+        }
         if (reason != null) {
             boolean revisable = reason == DeclineReason.DECLINE_REASON_HELD
                     && announcement.getOpenNanos() > 0
@@ -120,6 +128,31 @@ public final class Bidder {
             }
             sendDecline(origin, announcement, reason, revisable);
         }
+    }
+
+    public void handleLeaderChange(String origin) {
+        if (reservations.getHoldTotal(origin).count() > 0) {
+            firstHoldIdsByOrigin.put(origin, context.generateId());
+        }
+    }
+
+    /**
+     * Returns whether an earlier leader of the origin had holds for the task. It may have begun to stop the task, so the
+     * repeated request must not be refused for them.
+     */
+    private boolean removeOrphanedHolds(String origin, String taskId) {
+        long firstHoldId = firstHoldIdsByOrigin.getOrDefault(origin, 0L);
+        Reservation oldest = reservations.findOldestHold();
+        if (oldest == null || oldest.getHoldId() >= firstHoldId) {
+            return false;
+        }
+        List<Reservation> orphans = reservations.listHolds().stream()
+                .filter(hold -> hold.getHoldId() < firstHoldId
+                        && hold.getOrigin().equals(origin)
+                        && hold.getSpec().getId().equals(taskId))
+                .toList();
+        orphans.forEach(context::removeReservation);
+        return !orphans.isEmpty();
     }
 
     public void handleAward(String origin, Attempt attempt) {

@@ -2,12 +2,14 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.FailedRoomPlan;
 import io.edgebid.core.proto.LeaseRequest;
@@ -16,6 +18,7 @@ import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
@@ -70,6 +73,25 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         tasks.viewAll().stream()
                 .filter(task -> task.hasRequest() || task.getPreparation().hasRequest())
                 .forEach(task -> requests.reopen(Placements.getOpenRequest(task)));
+        removeOrphanedHolds();
+    }
+
+    /** An earlier leader may have begun to stop their tasks, so the repeated requests must not be refused for them. */
+    private void removeOrphanedHolds() {
+        for (Reservation hold : context.getLedger().getReservations().listHolds()) {
+            if (context.isLocal(hold.getOrigin()) && !isNamedByItsTask(hold)) {
+                context.removeReservation(hold);
+                context.endTransaction();
+            }
+        }
+    }
+
+    private boolean isNamedByItsTask(Reservation hold) {
+        TaskRecord task = tasks.findById(hold.getSpec().getId());
+        Attempt attempt = ReservationTable.toAttempt(hold);
+        return task != null
+                && (Placements.matches(task.getPlacement(), hold.getOrigin(), attempt)
+                        || Placements.matches(task.getPreparation().getWinner(), hold.getOrigin(), attempt));
     }
 
     /** Resumes the handovers that the previous leader had decided. */
