@@ -83,6 +83,16 @@ tests:
       - {expr: 'count(ALERTS{promise="P2",alertstate="firing"})', eval_time: 9m, exp_samples: [{labels: '{}', value: 2}]}
       - {expr: 'count_over_time(ALERTS{promise="P2"}[9m30s])', eval_time: 20m, exp_samples: []}
 
+  - name: the first scrapes count short tasks twice at site a, and miss some at site b
+    interval: 15s
+    input_series:
+      - {series: 'edgebid_site_assigned_tasks{site="a"}', values: 40x20}
+      - {series: 'edgebid_executions{site="a",origin="a"}', values: 41 45 42 43 41 37x15}
+      - {series: 'edgebid_site_tasks{site="b",state="placed"}', values: 40x20}
+      - {series: 'edgebid_executions{site="b",origin="b"}', values: 37 35 38 34 39 41x15}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[6m])', eval_time: 5m, exp_samples: []}
+
   - name: a dead site leaves the configuration at 2h
     interval: 1m
     input_series:

@@ -53,7 +53,7 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} or one of its machines has reserved more {{ $labels.resource }} than it declares."
 
-      # Nodes are scraped at different moments, so a moving task can be counted twice. The windows discard that.
+      # Nodes are scraped at different moments, so a moving task can be counted twice. The windows discard that, once they are full.
       # An origin without executions has no series, so its 0 is filled in.
       # Old counts would raise false alerts, so without a leader the alert only keeps its state.
       - alert: EdgebidDuplicateExecutions
@@ -61,6 +61,7 @@ groups:
           min_over_time((sum by (site) (label_replace(sum by (origin) (edgebid_executions), "site", "$1", "origin", "(.*)"))
               or 0 * edgebid:site:known)[2m:15s])
             > on (site) max by (site) (max_over_time(edgebid_site_assigned_tasks[3m]))
+            and on (site) edgebid:site:last offset 2m
             or on (site) (
               (edgebid:site:leaderless or on (site)
                 group by (site) (edgebid:duplicate_node:last{task=""} and on (job, instance) up == 0))
@@ -89,6 +90,7 @@ groups:
             > on (site) (
               label_replace(max_over_time(sum by (origin) (edgebid_executions)[2m:15s]), "site", "$1", "origin", "(.*)")
                 or on (site) 0 * max by (site) (edgebid:site:last{name="edgebid_site_tasks"}))
+            and on (site) edgebid:site:last offset 2m
             or max by (site) (min_over_time(edgebid:site:last{name="edgebid_site_tasks",state="pending"}[2m])) > 0
         for: 1m
         labels: {severity: warning, promise: P2}
