@@ -2,6 +2,7 @@ package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import java.util.HashMap;
@@ -62,6 +63,20 @@ final class ExecutionTable {
 
     boolean isInherited(Reservation reservation) {
         return reservation.getExecutionId() != 0 && reservation.getExecutionId() < firstOwnId;
+    }
+
+    /**
+     * Returns whether a stop could interrupt results. That is assumed of an inherited execution until its worker has reported,
+     * and of one that starts from a preparation, which is about to be ready. A machine's silence is no evidence of a stop.
+     */
+    boolean mayServe(Reservation reservation) {
+        boolean prepared = reservation.getExecutionId() != 0 && reservation.getPreparationRevision() != 0;
+        ExecutionProgress progress = findProgress(reservation);
+        if (progress == null) {
+            return prepared || isInherited(reservation);
+        }
+        return progress.status().getPhase() == ExecutionPhase.EXECUTION_PHASE_READY
+                || (prepared && progress.status().getNotReadyReason().isEmpty());
     }
 
     /** Returns false if it was being suspended already. */

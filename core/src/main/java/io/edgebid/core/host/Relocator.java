@@ -13,7 +13,6 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
-import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
@@ -90,7 +89,7 @@ final class Relocator {
         }
         Reservation hold =
                 holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
-        if (isServing(running) && selector.estimateReadiness(hold).preparationRequired()) {
+        if (executions.mayServe(running) && selector.estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
                     context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_DRAIN));
             relocationsByExecutionId.put(running.getExecutionId(), relocation);
@@ -133,7 +132,7 @@ final class Relocator {
                 relocationsByExecutionId.remove(executionId);
             } else if (!isUseful(running)) {
                 abandonMove(running);
-            } else if (!isServing(running) || context.getNowNanos() >= relocation.cutoverNanos) {
+            } else if (!executions.mayServe(running) || context.getNowNanos() >= relocation.cutoverNanos) {
                 cutOver(running);
             } else if (relocation.requestId != 0 && context.getAge(relocation.requestNanos) >= Timing.REPLY_TIMEOUT) {
                 requestCheckpoint(running, relocation);
@@ -188,14 +187,5 @@ final class Relocator {
         Capacity capacity = context.getLedger().getCapacity();
         return (capacity.isDraining(running.getMachine()) || workers.isLeaving(running.getMachine()))
                 && !capacity.isDraining(requireNonNull(holds.findHold(running)).getMachine());
-    }
-
-    /** Returns whether a stop would interrupt results. That is assumed of an execution until its worker has reported. */
-    private boolean isServing(Reservation running) {
-        ExecutionProgress progress = executions.findProgress(running);
-        return !workers.isAbsent(running.getMachine())
-                && (progress == null
-                        ? executions.isInherited(running)
-                        : progress.status().getPhase() == ExecutionPhase.EXECUTION_PHASE_READY);
     }
 }

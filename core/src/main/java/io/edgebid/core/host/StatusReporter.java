@@ -184,6 +184,10 @@ final class StatusReporter {
         if (obstacle.isEmpty() && executions.isUnobserved(reservation.getExecutionId())) {
             status.setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED).setProgressUnknown(true);
         }
+        status.setMayServe(status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY
+                && executions.mayServe(reservation)
+                && !executions.isSuspending(reservation)
+                && !workers.isShuttingDown(reservation.getMachine()));
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             status.setEpochObsolete(RestartPlanner.hasObsoleteEpoch(context, reservation));
         }

@@ -69,8 +69,10 @@ public final class PreparationDriver {
         }
 
         /** A stop that this origin has not asked for is a move within the host's site, which continues the task. */
-        void recordOutage(PlacementStatus status, long nowNanos) {
-            if (status.getNotReadyReason().equals(NotReadyReasons.MOVING)) {
+        void recordReadiness(PlacementStatus status, long nowNanos) {
+            if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY
+                    || status.getMayServe()
+                    || status.getNotReadyReason().equals(NotReadyReasons.MOVING)) {
                 outageCutoverNanos = Long.MAX_VALUE;
             } else {
                 boolean starting = status.getNotReadyReason().isEmpty();
@@ -84,6 +86,8 @@ public final class PreparationDriver {
     private final Preparations preparations;
     private final TaskTable tasks;
     private final Map<String, Transfer> transfersByTaskId = new HashMap<>();
+    /** The epochs whose latest status has {@code may_serve}. */
+    private final Map<String, Long> servingEpochsByTaskId = new HashMap<>();
 
     PreparationDriver(LeaderContext context, HostInstructor hosts, Preparations preparations) {
         this.context = context;
@@ -95,6 +99,10 @@ public final class PreparationDriver {
     /** Forces the cutovers that are due and repeats lost messages. Runs {@code afterEach} after each task. */
     public void tick(Runnable afterEach) {
         transfersByTaskId.keySet().removeIf(taskId -> findPreparing(taskId) == null);
+        servingEpochsByTaskId.entrySet().removeIf(entry -> {
+            TaskRecord task = tasks.findById(entry.getKey());
+            return task == null || !task.hasPlacement() || task.getEpoch() != entry.getValue();
+        });
         for (TaskRecord listed : tasks.listPreparing()) {
             TaskRecord task = findPreparing(listed.getSpec().getId());
             if (task != null) {
@@ -116,11 +124,18 @@ public final class PreparationDriver {
         return true;
     }
 
-    /** Commits the decision, and asks the winner to prepare. Returns the new record. */
-    TaskRecord start(TaskRecord task, Placement winner, @Nullable OpenRequest request, long cutoverNanos) {
+    /** Returns whether a stop could interrupt the task's results, so that a winner should prepare it first. */
+    boolean mayServe(TaskRecord task) {
+        Placement source = task.getPlacement();
+        return source.getReady()
+                || source.getNotReadyReason().equals(NotReadyReasons.UNOBSERVED)
+                || servingEpochsByTaskId.getOrDefault(task.getSpec().getId(), -1L) == task.getEpoch();
+    }
+
+    /** Commits the decision, and asks the winner to prepare. */
+    void start(TaskRecord task, Placement winner, @Nullable OpenRequest request, long cutoverNanos) {
         TaskRecord preparing = preparations.startPreparation(task, winner, request, cutoverNanos);
         sendNotice(preparing, getTransfer(preparing));
-        return preparing;
     }
 
     /** Repeats what the winner's previous leader may have lost. */
@@ -160,6 +175,11 @@ public final class PreparationDriver {
 
     /** Call it once the record has the checkpoint of the status. */
     void handleSourceStatus(PlacementStatus status, boolean stale) {
+        if (!stale && status.getMayServe()) {
+            servingEpochsByTaskId.put(status.getAttempt().getTaskId(), status.getEpoch());
+        } else if (!stale) {
+            servingEpochsByTaskId.remove(status.getAttempt().getTaskId());
+        }
         TaskRecord task = findPreparing(status.getAttempt().getTaskId());
         if (task == null) {
             return;
@@ -171,10 +191,8 @@ public final class PreparationDriver {
                     - status.getCheckpoint().getElapsedMs());
             transfer.completionNanos = context.getNowNanos() + Math.min(remainingNanos, 2 * Cutovers.MAX_PREPARATION);
         }
-        if (!stale && !status.getProgressUnknown() && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY) {
-            transfer.recordOutage(status, context.getNowNanos());
-        } else if (!stale && !status.getProgressUnknown()) {
-            transfer.outageCutoverNanos = Long.MAX_VALUE;
+        if (!stale && !status.getProgressUnknown()) {
+            transfer.recordReadiness(status, context.getNowNanos());
         }
         if (transfer.requestId != 0 && status.getCheckpointRequestId() == transfer.requestId) {
             transfer.requestId = 0;

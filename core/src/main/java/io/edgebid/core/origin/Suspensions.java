@@ -116,19 +116,14 @@ final class Suspensions {
                 : move.cutoverNanos;
         // Another task waits for the room, which it should not do for a cutover that is forced anyway.
         long minDurationNanos = cause == MoveCause.MOVE_CAUSE_MAKE_ROOM ? readyNanos : 0;
-        boolean absent = isOnAbsentMachine(task);
         if (nowNanos + minDurationNanos >= cutoverNanos
-                || !(task.getPlacement().getReady() || absent || Placements.isForFailedUpdate(task, winner))
+                || !(origin.getDriver().mayServe(task) || Placements.isForFailedUpdate(task, winner))
                 || !origin.isSettled(task)
                 || !preparations.canKeepRunning(task, winner)) {
             return false;
         }
         moves.accept(move, new Preparing(winner), winner);
-        TaskRecord preparing = origin.getDriver().start(task, winner, move.describeRequest(), cutoverNanos);
-        if (absent) {
-            // The winner prepares while the machine's lease runs out.
-            preparations.startUnpreparedCutover(preparing, /* forced= */ false);
-        }
+        origin.getDriver().start(task, winner, move.describeRequest(), cutoverNanos);
         return true;
     }
 

@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Requests and assertions for tests that change a task by PUT. */
 abstract class AbstractUpdateTest extends AbstractCutoverTest {
+    /** The gap of a prepared move whose last state is a blob. A load of the model takes over twice as long. */
+    static final double MAX_TRANSFER_GAP_MILLIS = 500;
+
     Answer putTask(TaskSpec.Builder task) {
         return putTask(SubmitTask.newBuilder().setSpec(task));
     }

@@ -1,0 +1,144 @@
+package io.edgebid.lab.protocol;
+
+import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.model.NotReadyReasons;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.CityFixture.FrameCapture;
+import io.edgebid.lab.simulation.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task that its host does not report as ready may still work, and is then not stopped before its winner is prepared. */
+class WorkingSourceTest extends AbstractUpdateTest {
+    /** Above the report timeout of 1.2 s, and below the worker lease. */
+    private static final double SILENCE_MILLIS = 1600;
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void briefSilenceOfTheSourceDoesNotCutOverAnUpdate(String site) {
+        startReadyTaskAt(site, createTask(TASK));
+        failPreparations(SPARE, 8000);
+        stallPreparations(20_000);
+        assertPreparing(putTask(createUpdate()), SPARE);
+
+        city.isolateNode(city.getNode(site, WORKER));
+        city.advanceMillis(SILENCE_MILLIS);
+        assertThat(getTask().getReady()).isFalse();
+        city.healCuts();
+        city.advanceMillis(10_000);
+
+        assertExecutionSites(TASK, site);
+        assertThat(getTask().getReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void updateDuringABriefSilenceOfTheSourceIsPrepared(String site) {
+        startReadyTaskAt(site, createTask(TASK));
+        stallPreparations(5000);
+        city.isolateNode(city.getNode(site, WORKER));
+        city.advanceMillis(SILENCE_MILLIS);
+        assertThat(getTask().getReady()).isFalse();
+
+        assertPreparing(putTask(createUpdate()), SPARE);
+        city.healCuts();
+
+        assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void cutoverBeginsWhenTheLeaseOfASilentSourceIsOver(String site) {
+        startReadyTaskAt(site, createTask(TASK));
+        stallPreparations(60_000);
+        assertPreparing(putTask(createUpdate()), SPARE);
+
+        city.getNode(site, WORKER).cutPower();
+        city.advanceMillis(4000);
+
+        assertExecutionSites(TASK, site, SPARE);
+    }
+
+    @Test
+    void briefSilenceOfTheSourceDoesNotCutOverAMoveWithinItsSite() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 1));
+        int machine = city.listNodes(ORIGIN).indexOf(findFollower());
+        city.submitPinnedTask(ORIGIN, createTask(TASK), machine);
+        awaitReady(TASK);
+        city.listNodes(ORIGIN)
+                .forEach(node -> node.getProcessModel().setPreparationStalls(() -> Timing.fromMillis(8000)));
+        double drainMillis = city.getTimeMillis();
+        city.sendDrainRequest(
+                ORIGIN, DrainRequest.newBuilder().setMachine(machine).setDraining(true));
+        city.advanceMillis(1000);
+
+        city.isolateNode(city.getNode(ORIGIN, machine));
+        city.advanceMillis(SILENCE_MILLIS);
+        city.healCuts();
+
+        assertThat(awaitGapMillis(1, 30_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+        assertThat(getFirstStopMillis() - drainMillis).isGreaterThan(7900);
+    }
+
+    @Test
+    void updateBeforeTheFirstReportToAResumedOriginIsPrepared() {
+        startReadyTaskAt(HOST, createTask(TASK));
+        FrameCapture reports = city.interceptFrames(
+                isFrom(HOST).and(hasMessage(message -> message.hasStatus() || message.hasLeaseRequest())));
+        city.listNodes(ORIGIN).forEach(SimulatedNode::pause);
+        city.advanceMillis(2600);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::resume);
+        assertThat(getTask().getNotReadyReason()).isEqualTo(NotReadyReasons.UNOBSERVED);
+
+        Answer answer = putTask(createUpdate());
+        reports.stopCapture();
+
+        assertPreparing(answer, SPARE);
+        assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+        assertThat(city.listExecutions(TASK).getLast()).matches(Execution::wasReadyAtStart);
+    }
+
+    /** The task starts at the drained machine before it is ready there, as a server that must catch up does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainOfTheWinnerDoesNotMoveTheTaskOnUnprepared(boolean wholeSite) {
+        startCity(CityFixture.builder()
+                .addSite(createColdSite(ORIGIN))
+                .addSite(HOST, 3, 1)
+                .addSite(createColdSite(SPARE)));
+        setDraining(SPARE, true);
+        assertPlaced(city.submitTask(ORIGIN, createCamera()), ORIGIN);
+        awaitReady(TASK);
+        Answer answer = city.awaitAnswer(startOffload(TASK, CAMERA_LOAD_MILLIS / 2));
+        assertPreparing(answer, HOST);
+        // The origin still has the model, so a move back would need no preparation.
+        setDraining(ORIGIN, true);
+        setDraining(SPARE, false);
+        DrainRequest.Builder drain = DrainRequest.newBuilder().setDraining(true);
+
+        city.sendDrainRequest(HOST, wholeSite ? drain : drain.setMachine(answer.getMachine()));
+
+        assertThat(awaitGapMillis(2, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+        assertThat(city.listExecutions(TASK)).allMatch(Execution::wasReady);
+    }
+
+    private void setDraining(String site, boolean draining) {
+        city.sendDrainRequest(site, DrainRequest.newBuilder().setDraining(draining));
+    }
+
+    private static SubmitTask.Builder createUpdate() {
+        return SubmitTask.newBuilder()
+                .setSpec(createTask(TASK).setModel("other"))
+                .setHost(SPARE);
+    }
+}
