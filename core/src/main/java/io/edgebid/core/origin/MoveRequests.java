@@ -12,7 +12,6 @@ import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
-import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Suspending;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.MoveCause;
@@ -54,26 +53,26 @@ public final class MoveRequests {
 
     /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
     public void moveTask(
-            TaskRecord stored, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
-        if (refuseIfExpired(stored, cause, request, firstSentNanos)) {
+            TaskRecord task, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
+        if (refuseIfExpired(task, cause, request, firstSentNanos)) {
             return;
         }
         if (request.getRequestClass() == RequestClass.REQUEST_CLASS_SHED
-                && !context.isLocal(stored.getPlacement().getSite())) {
+                && !context.isLocal(task.getPlacement().getSite())) {
             // The task has left since the shed was planned, and an offload could bring it back.
             moves.refuse(
-                    coordinator.createMove(stored, cause, request, firstSentNanos),
-                    TaskTable.hasEnded(stored)
+                    coordinator.createMove(task, cause, request, firstSentNanos),
+                    TaskTable.hasEnded(task)
                             ? RefusalReason.REFUSAL_REASON_TASK_ENDED
                             : RefusalReason.REFUSAL_REASON_TASK_BUSY,
                     List.of());
             return;
         }
         // Its answer would replace the update that is owed.
-        boolean updating = stored.getOwedMove().hasSpec();
-        TaskRecord task = updating
-                ? stored
-                : endUnrequestedMove(stored, stored.getOwedMove().getCause() != cause);
+        boolean updating = task.getOwedMove().hasSpec();
+        if (!updating) {
+            endUnrequestedMove(task);
+        }
         Move move = coordinator.createMove(task, cause, request, firstSentNanos);
         move.cutoverNanos = cutoverNanos;
         boolean inPlace = task.getPlacement().getSite().equals(move.demand.targetSite());
@@ -81,9 +80,9 @@ public final class MoveRequests {
         if (reason != null || updating || (cause == MoveCause.MOVE_CAUSE_OFFLOAD && isAwaitingOwedStart(task))) {
             moves.refuse(move, requireNonNullElse(reason, RefusalReason.REFUSAL_REASON_TASK_BUSY), List.of());
         } else if (!inPlace) {
-            startMove(move, stored, task);
+            startOffloadOrRecall(move, task);
         } else if (isRunning(task)) {
-            origin.answerInPlace(task, request);
+            origin.answerInPlace(dropWinner(task), request);
         } else {
             moves.refuse(move, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
@@ -95,18 +94,18 @@ public final class MoveRequests {
      * @param target where it must start; null if the request names no site or machine
      */
     public void updateTask(
-            TaskRecord stored, TaskSpec spec, @Nullable MoveTarget target, OpenRequest request, long firstSentNanos) {
-        if (refuseIfExpired(stored, MoveCause.MOVE_CAUSE_UPDATE, request, firstSentNanos)) {
+            TaskRecord task, TaskSpec spec, @Nullable MoveTarget target, OpenRequest request, long firstSentNanos) {
+        if (refuseIfExpired(task, MoveCause.MOVE_CAUSE_UPDATE, request, firstSentNanos)) {
             return;
         }
-        OwedMove owed = stored.getOwedMove();
+        OwedMove owed = task.getOwedMove();
         OwedMove location = describeLocation(owed, target);
         boolean atTarget = location.hasTarget()
-                ? Placements.isAtTarget(stored.getPlacement(), location.getTarget())
-                : !stored.getPlacement().getSite().equals(location.getSourceSite());
-        boolean repeated = spec.equals(Placements.getDeclaredSpec(stored))
+                ? Placements.isAtTarget(task.getPlacement(), location.getTarget())
+                : !task.getPlacement().getSite().equals(location.getSourceSite());
+        boolean repeated = spec.equals(Placements.getDeclaredSpec(task))
                 && (target == null
-                        ? !Placements.isPinnedUpdateDelayed(stored)
+                        ? !Placements.isPinnedUpdateDelayed(task)
                         : (owed.hasSpec()
                                 ? owed.getTarget().toBuilder()
                                         .clearRecall()
@@ -117,9 +116,10 @@ public final class MoveRequests {
         boolean blocked =
                 (owed.getCause() == MoveCause.MOVE_CAUSE_OFFLOAD || owed.getCause() == MoveCause.MOVE_CAUSE_RECALL)
                         && (owed.getPreparing() || !context.getLedger().hasFormat(Formats.RELEASE_0_5));
-        boolean inPlace = spec.equals(stored.getSpec()) && atTarget && isRunning(stored);
-        // An acknowledged update keeps its winner until this one has another, since this one may be refused.
-        TaskRecord task = repeated || blocked ? stored : endUnrequestedMove(stored, inPlace || !owed.hasSpec());
+        boolean inPlace = spec.equals(task.getSpec()) && atTarget && isRunning(task);
+        if (!repeated && !blocked) {
+            endUnrequestedMove(task);
+        }
         Move move = coordinator.createMove(
                 task.toBuilder()
                         .setSpec(spec)
@@ -139,9 +139,12 @@ public final class MoveRequests {
         } else if (reason != null) {
             moves.refuse(move, reason, List.of());
         } else if (inPlace) {
-            origin.answerInPlace(task, request);
+            origin.answerInPlace(dropWinner(task), request);
+        } else if (!owed.hasSpec() && isRetryingWinner(task)) {
+            // Retries would otherwise keep the room from the update that repairs the task.
+            replaceWinner(move, task);
         } else {
-            startMove(move, stored, task);
+            coordinator.start(move);
         }
     }
 
@@ -183,12 +186,34 @@ public final class MoveRequests {
                 && !task.getPlacement().getSite().equals(sourceSite);
     }
 
-    /** {@code stored} is the record before the request, and {@code task} the record now. */
-    private void startMove(Move move, TaskRecord stored, TaskRecord task) {
-        if (stored.hasPreparation() && !task.hasPreparation()) {
-            move.replacedWinner = stored.getPreparation().getWinner();
+    /** A preparation goes on until the request has another winner, since the request may be refused. */
+    private void startOffloadOrRecall(Move move, TaskRecord task) {
+        Placement winner = task.getPreparation().getWinner();
+        String targetSite = move.demand.targetSite();
+        if (!task.hasPreparation() || (targetSite != null && !targetSite.equals(winner.getSite()))) {
+            coordinator.start(move);
+        } else if (!suspensions.tryAdoptWinner(move, task)) {
+            replaceWinner(move, task);
         }
+    }
+
+    /** Frees the capacity of the task's winner first, since the move may need it. */
+    private void replaceWinner(Move move, TaskRecord task) {
+        move.replacedWinner = task.getPreparation().getWinner();
+        origin.getPreparations().abortPreparation(task, AbortCause.REPLACED);
         coordinator.start(move);
+    }
+
+    private TaskRecord dropWinner(TaskRecord task) {
+        return task.hasPreparation() ? origin.getPreparations().abortPreparation(task, AbortCause.REPLACED) : task;
+    }
+
+    /** Returns whether the task is being prepared at a site that has failed to prepare it. */
+    private boolean isRetryingWinner(TaskRecord task) {
+        return task.hasPreparation()
+                && origin.getPreparations()
+                        .getFailedWinners()
+                        .containsSite(task, task.getPreparation().getWinner());
     }
 
     private void answerUnchanged(TaskRecord task, @Nullable MoveTarget target, OpenRequest request) {
@@ -227,14 +252,8 @@ public final class MoveRequests {
                 && !task.getPlacement().getNotReadyReason().equals(NotReadyReasons.UNOBSERVED);
     }
 
-    /** A move that no client waits for gives way to a request. So does its preparation, which can take minutes. */
-    private TaskRecord endUnrequestedMove(TaskRecord stored, boolean abortsPreparation) {
-        TaskRecord task = abortsPreparation
-                        && MoveState.of(stored) instanceof Preparing
-                        && !stored.getPreparation().hasRequest()
-                        && !MoveCoordinator.isHostUnreachable(stored)
-                ? origin.getPreparations().abortPreparation(stored, AbortCause.REPLACED)
-                : stored;
+    /** A negotiation that no client waits for gives way to a request. */
+    private void endUnrequestedMove(TaskRecord task) {
         Move unrequested = moves.findMove(task.getSpec().getId());
         if (unrequested != null
                 && unrequested.request == null
@@ -242,7 +261,6 @@ public final class MoveRequests {
                 && (Demand.isBackground(unrequested.demand.cause()) || (task.hasOwedMove() && task.hasPlacement()))) {
             moves.refuse(unrequested, RefusalReason.REFUSAL_REASON_TASK_BUSY, List.of());
         }
-        return task;
     }
 
     private @Nullable RefusalReason findRefusalReason(Move move, TaskRecord task, boolean inPlace) {
@@ -255,10 +273,12 @@ public final class MoveRequests {
         if (Checkpoints.isTooLarge(task.getCheckpointError()) && task.hasPlacement() && !inPlace) {
             return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
         }
+        boolean replacing =
+                move.isUpdate() || move.demand.cause() != task.getOwedMove().getCause();
         // An update may be what lets a pending task fit.
         boolean idle = (move.isUpdate() && !task.hasPlacement())
                 ? !coordinator.isMoving(task.getSpec().getId())
-                : coordinator.isIdle(task) || (move.isUpdate() && coordinator.isPreparationReplaceable(task));
+                : coordinator.isIdle(task) || (replacing && coordinator.isPreparationReplaceable(task));
         return idle && !suspensions.isBlockedByMachine(move, task) ? null : RefusalReason.REFUSAL_REASON_TASK_BUSY;
     }
 }

@@ -8,6 +8,7 @@ import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveState.Preparing;
+import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.CheckpointRequest;
@@ -136,6 +137,20 @@ public final class PreparationDriver {
     void start(TaskRecord task, Placement winner, @Nullable OpenRequest request, long cutoverNanos) {
         TaskRecord preparing = preparations.startPreparation(task, winner, request, cutoverNanos);
         sendNotice(preparing, getTransfer(preparing));
+    }
+
+    /** Continues the task's preparation for {@code request}, whose cause {@code winner} has, under a new deadline. */
+    void adoptWinner(TaskRecord task, Placement winner, OpenRequest request, long cutoverNanos) {
+        TaskRecord.Builder adopted = task.toBuilder();
+        adopted.getPreparationBuilder().setWinner(winner).setRequest(request);
+        if (cutoverNanos <= context.getNowNanos()) {
+            // The start answers the request, as for any move without a preparation.
+            preparations.startCutover(preparations.saveDeadline(adopted, cutoverNanos), /* forced= */ true);
+        } else {
+            TaskRecord preparing =
+                    preparations.saveDeadline(preparations.answerPlaced(adopted, Start.PREPARING), cutoverNanos);
+            sendNotice(preparing, getTransfer(preparing));
+        }
     }
 
     /** Repeats what the winner's previous leader may have lost. */

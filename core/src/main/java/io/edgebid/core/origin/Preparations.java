@@ -97,6 +97,15 @@ final class Preparations {
                 && hosts.hasFormat(winner.getSite(), Formats.RELEASE_0_4);
     }
 
+    /** Returns whether the winner that prepares the task could be the answer to a request. */
+    boolean canAdoptWinner(TaskRecord task) {
+        Placement winner = task.getPreparation().getWinner();
+        return winner.getCommitted()
+                && !winner.hasSpec()
+                && !hosts.isSilent(winner.getSite())
+                && findAbortCause(task.toBuilder()) == null;
+    }
+
     /** Commits the decision for a task that keeps running until the winner is prepared, or until {@code cutoverNanos}. */
     TaskRecord startPreparation(TaskRecord task, Placement winner, @Nullable OpenRequest request, long cutoverNanos) {
         return saveDeadline(

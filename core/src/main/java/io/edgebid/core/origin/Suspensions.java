@@ -12,6 +12,7 @@ import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveState.CuttingOver;
+import io.edgebid.core.origin.MoveState.Negotiating;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.origin.MoveState.Suspending;
@@ -101,6 +102,20 @@ final class Suspensions {
         } else if (!readiness.preparationRequired() || !tryPrepare(move, task, winner, readiness.readyNanos())) {
             suspend(move, task, winner);
         }
+    }
+
+    /** Returns whether the requested move has taken over the task's preparation, whose winner suits it. */
+    boolean tryAdoptWinner(Move move, TaskRecord task) {
+        Placement winner = task.getPreparation().getWinner().toBuilder()
+                .setCause(move.demand.cause())
+                .build();
+        if (!origin.getPreparations().canAdoptWinner(task)) {
+            return false;
+        }
+        move.setState(new Negotiating());
+        moves.accept(move, new Preparing(winner), winner);
+        origin.getDriver().adoptWinner(task, winner, requireNonNull(move.describeRequest()), move.cutoverNanos);
+        return true;
     }
 
     /** Returns whether the winner now prepares the task. */
@@ -229,10 +244,9 @@ final class Suspensions {
         if (isBlockedByMachine(move, task) || !(move.isUpdate() || move.spec.equals(task.getSpec()))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
-        // The move that this update would replace has reached its cutover meanwhile.
-        if (move.isUpdate()
-                && (MoveState.of(task) instanceof CuttingOver
-                        || (MoveState.of(task) instanceof Starting && (task.hasPreviousSpec() || task.hasSource())))) {
+        // The move that this one would replace has reached its cutover meanwhile.
+        if (MoveState.of(task) instanceof CuttingOver
+                || (MoveState.of(task) instanceof Starting && (task.hasPreviousSpec() || task.hasSource()))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
         if (!origin.acceptsCheckpoint(task, winner)) {
