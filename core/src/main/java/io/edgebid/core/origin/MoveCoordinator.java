@@ -131,9 +131,16 @@ public final class MoveCoordinator {
     }
 
     public boolean isMovable(TaskRecord task) {
-        return isIdle(task)
-                && !suspensions.isOnSilentMachine(task)
-                && !Checkpoints.isTooLarge(task.getCheckpointError());
+        return isIdle(task) && canHandOver(task);
+    }
+
+    /** The same for a move that replaces the task's preparation once it has a winner. */
+    public boolean isMovableDuringPreparation(TaskRecord task) {
+        return isPreparationReplaceable(task) && canHandOver(task);
+    }
+
+    private boolean canHandOver(TaskRecord task) {
+        return !suspensions.isOnSilentMachine(task) && !Checkpoints.isTooLarge(task.getCheckpointError());
     }
 
     /** Returns whether the task's preparations have failed so often, or so recently, that a move which no client asks for must wait. */

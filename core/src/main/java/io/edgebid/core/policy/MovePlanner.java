@@ -139,6 +139,25 @@ public final class MovePlanner {
         return !Placements.getDeclaredSpec(task).equals(task.getSpec());
     }
 
+    private static boolean isPreparingUpdate(TaskRecord task) {
+        return isUpdating(task) && task.getPreparation().getWinner().hasSpec();
+    }
+
+    /**
+     * Returns whether the running version should leave its slow link during an update, whose cutover is never advanced for
+     * that, since the new version may not work. An update that raises the limit above the round trip needs no such move.
+     */
+    private boolean canLeaveDuringUpdate(TaskRecord task) {
+        return isPreparingUpdate(task)
+                && moves.isMovableDuringPreparation(task)
+                && getMinRttMillis(task.getPlacement().getSite())
+                        > Placements.getDeclaredSpec(task).getLatencyLimitMs();
+    }
+
+    private double getMinRttMillis(String host) {
+        return Timing.toMillis(peers.getPeer(host).getRtt().getLowerBoundNanos());
+    }
+
     /** Starts the moves that are due, and runs {@code afterEach} after each. */
     public void tick(Runnable afterEach) {
         Map<String, Long> nextDueNanos = new HashMap<>();
@@ -163,7 +182,9 @@ public final class MovePlanner {
                 afterEach.run();
                 // Aligned, so that waiting tasks compete for new room in priority order.
                 dueNanos = (nowNanos / Timing.MOVE_RETRY_INTERVAL + 1) * Timing.MOVE_RETRY_INTERVAL;
-            } else if (dueNanos <= nowNanos && move.cause() == MoveCause.MOVE_CAUSE_LATENCY) {
+            } else if (dueNanos <= nowNanos
+                    && move.cause() == MoveCause.MOVE_CAUSE_LATENCY
+                    && !isPreparingUpdate(task)) {
                 // A return or a drain that is being prepared could otherwise keep it over its limit for minutes.
                 preparations.advanceDeadline(task, nowNanos + Cutovers.getDefaultMaxPreparation(move.cause()));
                 afterEach.run();
@@ -237,9 +258,7 @@ public final class MovePlanner {
         }
         for (String host : tasks.listHosts()) {
             if (!context.isLocal(host)) {
-                tasks.listWithLimitUnder(
-                                host,
-                                Timing.toMillis(peers.getPeer(host).getRtt().getLowerBoundNanos()))
+                tasks.listWithLimitUnder(host, getMinRttMillis(host))
                         .forEach(task -> addMove.accept(task, MoveCause.MOVE_CAUSE_LATENCY));
             }
         }
@@ -262,7 +281,7 @@ public final class MovePlanner {
         int quadruplingCount = Math.min(task.getFailedMoveCount() - 2, MAX_QUADRUPLING_COUNT);
         boolean delayed = quadruplingCount >= 0
                 && context.getAge(tasks.getMoveNanos(task)) < (FAILED_MOVE_DELAY << (2 * quadruplingCount));
-        return moves.isMovable(task)
+        return (moves.isMovable(task) || (cause == MoveCause.MOVE_CAUSE_LATENCY && canLeaveDuringUpdate(task)))
                 && (cause == MoveCause.MOVE_CAUSE_FAILURE || !(delayed || moves.isBackingOff(task, cause)));
     }
 
