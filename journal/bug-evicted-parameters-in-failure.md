@@ -14,3 +14,5 @@ Redacting each line as it is read would compare it with up to 1,500 texts, on th
 
 **Cost.** A server that dies silently may have no last line in `last_failure`. The node's log still has it.
 A server that prints a task's parameters 1,000 tasks after that task's end still reveals them.
+Keeping all would need unbounded memory, and the node cannot know what a server remembers. A `{secret:NAME}` is never evicted.
+`failureRevealsNoParametersThatAServerPrintsLongAfterTheirTask` is expected to fail.

@@ -9,7 +9,6 @@
 **Fix.** A process without a handler is also a filter if it reads a named pipe that is another process's standard output or error when the stop begins.
 The descriptor need not be standard input, as in `cat f`. If a filter is its writer's parent, as in `task > f & exec cat f`, the writer gets SIGTERM at once.
 
-**Tests.** `ProcessStopTest.namedPipePassesOnTheFinalCheckpoint` fails without the fix. `processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce` checks for false positives.
+**Tests.** `ProcessStopTest.namedPipePassesOnTheFinalCheckpoint` and `namedPipeThatItsReaderCanAlsoWritePassesOnTheFinalCheckpoint` fail without the fix. `processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce` checks for false positives.
 
-**Cost.** Each stop first reads two links of each of the task's processes. A reader that opens its pipe again at the end of its input, or that holds it open for writing too, is not covered:
-the first gets SIGTERM only after half of `stop_timeout_ms`, and the second gets it at once.
+**Cost.** Each stop first reads two links of each of the task's processes. A reader that never gets the end of its input, as in `cat <> f`, gets SIGTERM only after half of `stop_timeout_ms`, so that stop is slower.

@@ -60,6 +60,10 @@ for line in sys.stdin.buffer:
         if behavior == "listen-briefly":
             listener = socket.create_server(("", instruction["port"]))
             threading.Timer(0.3, listener.close).start()
+        if behavior == "closed-port":
+            socket.create_server(("", instruction["port"])).close()
+        if "report-early" in instruction["parameters"]:
+            print_report("checkpoint", id, instruction["checkpoint"] + "+last")
         if behavior == "log":
             print("opening", instruction["parameters"], file=sys.stderr, flush=True)
         if behavior == "exit":

@@ -211,7 +211,8 @@ final class RunningExecution {
         } else {
             return null;
         }
-        boolean answeredStop = stateAtLeaseEnd != null && !stateAtLeaseEnd.equals(progress.state());
+        boolean answeredStop = stateAtLeaseEnd != null
+                && (execution.hasAcknowledgedStop() || !stateAtLeaseEnd.equals(progress.state()));
         if (answeredStop || (!killed && (completed || stopReason != null))) {
             status.setCheckpoint(Checkpoints.markFinal(status.getCheckpoint()));
         }

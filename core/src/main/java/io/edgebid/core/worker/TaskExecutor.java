@@ -97,6 +97,11 @@ public interface TaskExecutor {
             return false;
         }
 
+        /** Returns whether its model server has acknowledged the stop, so that the state is the task's last. */
+        default boolean hasAcknowledgedStop() {
+            return false;
+        }
+
         /** Ends the execution without waiting for a checkpoint. It may follow {@link #stop}. */
         default void kill() {
             stop();

@@ -156,7 +156,7 @@ final class GracefulStop {
         return readsPipe && !containsSigterm(process, HANDLED_SIGNALS);
     }
 
-    private static Stream<String> streamOutputs(ProcessHandle process) {
+    static Stream<String> streamOutputs(ProcessHandle process) {
         return Stream.of(readDescriptor(process, 1), readDescriptor(process, 2));
     }
 

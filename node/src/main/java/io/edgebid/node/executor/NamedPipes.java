@@ -41,11 +41,18 @@ final class NamedPipes {
                     .flatMap(Stream::of)
                     .map(Integer::valueOf)
                     .filter(descriptor -> pipes.contains(GracefulStop.readDescriptor(process, descriptor))
-                            && isReadOnly(getDescriptorPath(process, descriptor)))
+                            && isInput(process, descriptor))
                     .findFirst()
                     .ifPresent(descriptor -> descriptorsByReader.put(process, descriptor));
         }
         return descriptorsByReader;
+    }
+
+    /** A writable descriptor other than standard input is usually one that every process has inherited. */
+    private static boolean isInput(ProcessHandle process, int descriptor) {
+        return descriptor == 0
+                ? GracefulStop.streamOutputs(process).noneMatch(GracefulStop.readDescriptor(process, 0)::equals)
+                : isReadOnly(getDescriptorPath(process, descriptor));
     }
 
     private static boolean isPipe(Path descriptorPath) {

@@ -66,6 +66,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     /** The end of its lease, and no planned stop, began its stop. */
     private boolean leaseExpired;
 
+    private boolean stopAcknowledged;
     private String failure = "";
     private boolean notificationQueued;
     /** On {@link #clock}: when the wait for the current answer, or for the next heartbeat, began. */
@@ -177,6 +178,11 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
     @Override
     public synchronized boolean isInterrupted() {
         return failure.isEmpty();
+    }
+
+    @Override
+    public synchronized boolean hasAcknowledgedStop() {
+        return stopAcknowledged;
     }
 
     @Override
@@ -399,6 +405,7 @@ final class ServerTask implements PreparedExecution, TaskExecutor.Execution, Tas
 
     private void handleStopped() {
         if (sent == Stage.STOP) {
+            stopAcknowledged = true;
             markStopped();
         } else {
             // It may not have read a start yet, so only the answer to a stop shows that the task cannot publish.

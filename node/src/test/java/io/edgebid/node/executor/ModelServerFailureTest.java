@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.worker.PreparedExecution;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ModelServerFailureTest extends ModelServerFixture {
     private static final long SHORT_LEASE = Timing.fromMillis(1200);
@@ -36,6 +38,21 @@ class ModelServerFailureTest extends ModelServerFixture {
         Thread.sleep(500);
 
         assertServerStillRuns(other);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"report-early, true", "ignore-stop report-early, false"})
+    void unchangedStateAtTheEndOfALeaseIsFinalIfTheServerAnswersTheStop(String parameters, boolean expectedFinal)
+            throws Exception {
+        startWorker();
+        startReadyTask("");
+
+        Checkpoint checkpoint = worker.startTask(createAssignment(parameters, "a"), SHORT_LEASE)
+                .waitUntilEnded()
+                .getCheckpoint();
+
+        assertThat(checkpoint.getState().toStringUtf8()).isEqualTo("a+last");
+        assertThat(Checkpoints.getVersion(checkpoint).getIsFinal()).isEqualTo(expectedFinal);
     }
 
     @Test
@@ -182,6 +199,20 @@ class ModelServerFailureTest extends ModelServerFixture {
 
         assertThat(startTask("exit").waitUntilEnded().getFailure())
                 .isEqualTo("the model server failed: the command exited with status 1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a server's redaction keeps the parameters of only 1,000 ended tasks",
+            withExceptions = AssertionError.class)
+    void failureRevealsNoParametersThatAServerPrintsLongAfterTheirTask() throws Exception {
+        startWorker();
+        ProcessWorker.Task camera = startReadyTask("rtsp://admin:hunter2@camera");
+        camera.stop();
+        camera.waitUntilEnded();
+        prepareAndCancelTasks(1000);
+
+        assertThat(startTask("crash").waitUntilEnded().getFailure()).doesNotContain("hunter2");
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ModelServerTest extends ModelServerFixture {
     private static final long LEASE = Timing.fromMillis(600_000);
@@ -299,6 +300,20 @@ class ModelServerTest extends ModelServerFixture {
                         .filter(reason -> reason.contains("closed port"))
                         .count()
                 >= 5);
+    }
+
+    /** The node cannot tell this order from a port that closes between the report and its search for the listener. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a port that the node has never seen open counts as unused",
+            withExceptions = AssertionError.class)
+    void taskWhosePortClosesBeforeTheNodeHasSeenItIsNotReady() throws Exception {
+        startWorker();
+        ProcessWorker.Task task = startReadyTask("closed-port");
+
+        Thread.sleep(3000);
+
+        assertThat(task.listStatuses().getLast().getNotReadyReason()).contains("closed port");
     }
 
     @Test

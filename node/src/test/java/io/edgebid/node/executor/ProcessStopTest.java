@@ -77,6 +77,13 @@ class ProcessStopTest {
                                 "mkfifo third; trap 'rm third; exit' TERM; cat third & sh task.sh 0.3 > third & wait"));
     }
 
+    @Test
+    void namedPipeThatItsReaderCanAlsoWritePassesOnTheFinalCheckpoint() throws Exception {
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 4000),
+                Map.of("read-write", "mkfifo pipe; cat <> pipe & sh task.sh 0.3 1<> pipe"));
+    }
+
     /** A filter would get its signal only after half of the timeout, which is longer than the test waits. */
     @Test
     void processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce() throws Exception {
