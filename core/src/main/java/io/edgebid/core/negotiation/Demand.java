@@ -15,6 +15,7 @@ import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public record Demand(
     /** Higher priority first, then the tighter latency limit, which has fewer sites to choose from. */
     public static final Comparator<TaskSpec> URGENCY_ORDER =
             Comparator.comparingInt(TaskSpec::getPriority).reversed().thenComparingDouble(TaskSpec::getLatencyLimitMs);
+
+    /** Matches no site. An empty list would allow every site, and an empty name those without a district. */
+    private static final List<String> NO_DISTRICTS = List.of("\0");
 
     /** Returns null unless the submission is pinned. One that names a machine and no host is pinned to {@code origin}. */
     public static @Nullable MoveTarget findTarget(SubmitTask submission, String origin) {
@@ -73,7 +77,7 @@ public record Demand(
         String site = task.getPlacement().getSite();
         String targetSite = owed.hasTarget() ? owed.getTarget().getSite() : null;
         return new Demand(
-                Checkpoints.describeRequirements(task.getSpec(), task.getCheckpoint()),
+                Checkpoints.describeRequirements(restrictDistricts(task), task.getCheckpoint()),
                 task.hasPlacement() && (!update || site.equals(owed.getSourceSite())) ? site : null,
                 deadlineNanos,
                 cause,
@@ -81,6 +85,24 @@ public record Demand(
                 owed.getTarget().hasMachine() ? owed.getTarget().getMachine() : null,
                 task.hasFailures() ? task.getFailures() : null,
                 null);
+    }
+
+    /** The districts of an acknowledged update bind the old version too, for as long as that update is owed. */
+    private static TaskSpec restrictDistricts(TaskRecord task) {
+        TaskSpec spec = task.getSpec();
+        List<String> owedDistricts = task.getOwedMove().getSpec().getAllowedDistrictsList();
+        if (owedDistricts.isEmpty()) {
+            return spec;
+        }
+        List<String> common = spec.getAllowedDistrictsCount() == 0
+                ? owedDistricts
+                : spec.getAllowedDistrictsList().stream()
+                        .filter(owedDistricts::contains)
+                        .toList();
+        return spec.toBuilder()
+                .clearAllowedDistricts()
+                .addAllAllowedDistricts(common.isEmpty() ? NO_DISTRICTS : common)
+                .build();
     }
 
     /** Returns whether neither a client nor a promise waits for a move with this cause. */

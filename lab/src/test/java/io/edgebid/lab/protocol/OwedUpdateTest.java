@@ -14,9 +14,12 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskSpecs;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -118,6 +121,40 @@ class OwedUpdateTest extends AbstractUpdateTest {
 
         assertUpdated();
         restartSite(HOST);
+    }
+
+    /** Each site is its own district. The new version fits only the host, which is lost. */
+    @ParameterizedTest
+    @CsvSource({"'',host,", "'',host spare,spare", "origin host spare,host spare,spare", "origin,host,"})
+    void oldVersionRestartsOnlyInADistrictThatBothAllow(
+            String oldDistricts, String newDistricts, @Nullable String expectedSite) {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 3, NO_CACHE))
+                .addSite(createSiteWithPolicy(SPARE, 1, NO_CACHE)));
+        TaskSpec.Builder oldVersion = createTask(TASK);
+        if (!oldDistricts.isEmpty()) {
+            oldVersion.addAllAllowedDistricts(List.of(oldDistricts.split(" ")));
+        }
+        String source = oldDistricts.equals(ORIGIN) ? ORIGIN : HOST;
+        assertPlaced(submitToHost(ORIGIN, oldVersion, source), source);
+        awaitReady(TASK);
+        newVersion.setAcceleratorSlots(2).addAllAllowedDistricts(List.of(newDistricts.split(" ")));
+        assertThat(putTask(newVersion).getPreparing()).isTrue();
+
+        city.getNode(HOST, 3).kill();
+        city.getNode(source, 3).kill();
+        city.advanceMillis(8000);
+        if (source.equals(ORIGIN)) {
+            city.getNode(ORIGIN, 3).restart(DiskState.INTACT);
+        }
+        city.advanceMillis(8000);
+
+        assertThat(city.listRunningSites(TASK))
+                .isEqualTo(Stream.ofNullable(expectedSite).toList());
+        city.getNode(HOST, 3).restart(DiskState.INTACT);
+        city.advanceMillis(15_000);
+        assertUpdated();
     }
 
     @Test
