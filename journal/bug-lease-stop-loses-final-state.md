@@ -17,6 +17,9 @@ after 0.6 s. A large state went to one witness, unannounced, and the host had no
 **What failed.** The first test passed without the fix: a simulated origin restarts after 1.1 s, which is longer than a turn. It now has 300 ms of latency from the host to the witnesses.
 Counting every confirmed reservation without an execution as a stop was rejected: a task in its restart backoff would keep a voter from shutting down.
 
+**After a failover of the host.** A model that tested the fix from outside killed the host's leader 2.4 to 3.2 s into the cut, and most tasks restarted from nothing. The relay required 1 s of silence, which a new leader counts from its own start.
+The state of a task that awaits its lease is now relayed without that test. `failoverOfTheHostJustBeforeTheLeasesEnd...` fails without it. A task that ends just after an ordinary failover now costs each witness one needless copy.
+
 **Tests.** `WitnessRouteTest.tasksThatTheirLeaseStops...`, `originWaitsForTheLargeStateOfATaskThatItsLeaseHasStopped` and `lostAnswerToTheStopAtALeasesEnd...`.
 
 **Cost.** One message a second to each witness of a silent origin, and a copy of such a large state at each witness. A state that the host cannot store and announce before the origin restarts is still lost, with an error.

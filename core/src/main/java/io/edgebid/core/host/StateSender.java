@@ -117,12 +117,14 @@ public final class StateSender {
 
     /** Also gives the status to the witnesses, if its origin does not reply. A completion goes to all at once. */
     void relayIfSilent(String origin, PlacementStatus reported) {
-        if (reported.getEpoch() == 0 || !isSilent(origin)) {
+        Reservation reservation = context.getLedger().getReservations().findByAttempt(origin, reported.getAttempt());
+        // The end of a lease shows the silence, which a new leader has had no time to measure.
+        boolean awaitingLease = reservation != null && isAwaitingLease(reservation);
+        if (reported.getEpoch() == 0 || !(awaitingLease || isSilent(origin))) {
             return;
         }
-        Reservation reservation = context.getLedger().getReservations().findByAttempt(origin, reported.getAttempt());
         // The phase of a relayed status changes no placement. It only marks the state as a last one.
-        PlacementStatus status = reservation != null && isAwaitingLease(reservation)
+        PlacementStatus status = awaitingLease
                 ? reported.toBuilder()
                         .setPhase(PlacementPhase.PLACEMENT_PHASE_SUSPENDED)
                         .build()

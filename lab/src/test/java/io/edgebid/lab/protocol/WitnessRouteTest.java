@@ -194,6 +194,28 @@ class WitnessRouteTest extends AbstractCheckpointTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"100,2000", "100,2400", "100,2800", "100,3200", "100,3400", "20000,2400", "20000,2800", "20000,3200"})
+    void failoverOfTheHostJustBeforeTheLeasesEndLosesNoFinalState(int finalSize, int failoverDelayMillis) {
+        CityFixture.Builder builder =
+                CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(createSiteWithOneWorker(HOST, 1));
+        WITNESSES.forEach(witness -> builder.addSite(witness, 3, 0));
+        city = builder.startCity();
+        states = new StateRecorder(
+                city.getSimulation(),
+                (spec, _) -> states.listExecutions(spec.getId()).getLast().wasKilled() ? finalSize : 0);
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setOriginLeaseRequired(true), HOST), HOST);
+        city.advanceMillis(3000);
+
+        city.cutLink(ORIGIN, HOST);
+        city.advanceMillis(failoverDelayMillis);
+        city.getLeader(HOST).kill();
+        city.advanceMillis(10_000);
+
+        assertExecutionSites(TASK, HOST, ORIGIN);
+        assertNoStateLost(TASK);
+    }
+
     @Test
     void originWaitsForTheLargeStateOfATaskThatItsLeaseHasStopped() {
         startTask(20_000, createTask(TASK).setOriginLeaseRequired(true));
