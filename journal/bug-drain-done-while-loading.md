@@ -9,3 +9,6 @@
 **Fix.** We deleted that rule and its field. The command's 30 s now run only while every remaining task is blocked. They add up, so a task that alternates between a failing preparation and its back-off ends the command too.
 
 **Test.** `DrainReadinessTest.tasksThatWereStillLoadingAreAwaitedAndListedOnceOverdue`, which replaces a test that asserted the bug, and `DrainCommandTest`.
+The black-box case `site_drain` also expected success beside a task that never becomes ready, and so timed out. It now expects the drain to await that task for 75 s, and to finish after its cancel.
+
+**Cost.** Such a task keeps one of the drain's turns for up to 10 minutes instead of 60 s. In that case's drain of three tasks, it was the only turn.

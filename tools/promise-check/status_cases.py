@@ -343,6 +343,10 @@ class CaseChecker:
             self.submit_task("loading", "load", site=site, host=ORIGIN)
         self.wait_until_ready("loading")
         time.sleep(1)
+        run_command(self.findings, 3, "", "drain", "--timeout-s", 75, *self.site_options)
+        status = self.call_site("GET", "/v1/site/drain")
+        self.require((status["loading_task_count"], status["blocked_task_count"]) == (1, 0), "policy.drain_awaits_unready_task", status)
+        self.call_site("DELETE", "/v1/tasks/silent")
         run_command(self.findings, 0, "", "drain", *self.site_options)
         views = [self.call_site("GET", "/v1/tasks/loading", site=site) for site in (ORIGIN, HOST)]
         self.require(all(view["ready"] and view["site"] != ORIGIN for view in views), "policy.drained_but_not_ready", views)
