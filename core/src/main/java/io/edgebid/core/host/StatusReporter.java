@@ -138,7 +138,7 @@ final class StatusReporter {
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if (workers.isAbsent(machine) ? absentMachines.add(machine) : absentMachines.remove(machine)) {
                 queueReports(reservations.listHostedOnMachine(machine).stream()
-                        .filter(reservation -> reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED)
+                        .filter(StatusReporter::mayAppearReady)
                         .toList());
             }
         }
@@ -207,14 +207,23 @@ final class StatusReporter {
                 && reservation.getPreparationRevision() != 0;
     }
 
+    /** A reconciliation releases a guest whose origin still shows it as running. */
+    private static boolean mayAppearReady(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                || reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING;
+    }
+
     /** Returns why the task produces no results whatever its execution last reported, or an empty string. */
     private String findObstacle(Reservation reservation, boolean started) {
-        if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED) {
+        if (!mayAppearReady(reservation)) {
             return "";
         }
         // Not the current absence: its end would go unreported if it began and ended between two ticks.
         if (absentMachines.contains(reservation.getMachine()) || workers.isShuttingDown(reservation.getMachine())) {
             return describeLostMachine(context, reservation.getMachine());
+        }
+        if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
+            return "";
         }
         if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
             return NotReadyReasons.MOVING;

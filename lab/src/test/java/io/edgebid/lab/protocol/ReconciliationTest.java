@@ -190,6 +190,27 @@ class ReconciliationTest extends AbstractRepairTest {
         assertExecutionsInTurn(ORIGIN, ORIGIN, ORIGIN, ORIGIN);
     }
 
+    /** {@code uptimeMs} varies the phase of the lease renewals. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 2250, 2500, 2750})
+    void forcedRecoveryOfAHostKeepsNoDeadGuestReady(int uptimeMs) {
+        startCity(WITNESS);
+        submitToHost();
+        city.advanceMillis(uptimeMs);
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+        int machine = city.listExecutions(TASK).getLast().machine();
+        city.getNode(HOST, machine).cutPower();
+        city.getNode(HOST, (machine + 1) % 3).cutPower();
+
+        city.getNode(HOST, (machine + 2) % 3).forceRecovery(_ -> {});
+        city.advanceMillis(2200);
+
+        assertThat(city.listRunningSites(TASK)).isEmpty();
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isFalse();
+        city.advanceMillis(8000);
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+    }
+
     @Test
     void forcedRecoveryWaitsForAMoveThatItLost() {
         startCity(WITNESS);
