@@ -15,6 +15,6 @@
 To its site, that machine looks the same as one that failed just before the completion, and then the task must restart within 4 s.
 The same holds for a host that reaches neither the origin nor a witness. The late completion ends the second run when it arrives.
 
-**Tests.** `CompletionFaultTest`, and `ProcessCompletionTest.completionIsReportedBeforeTheExit`.
+**Tests.** `CompletionFaultTest`, and `ProcessCompletionTest.completionIsReportedBeforeTheExit`. `LateCompletionTest.taskIsNotRepeatedOnAFreeMachine` is expected to fail.
 
 **Cost.** One more commit for a task whose exit takes time, at its host and at its origin.

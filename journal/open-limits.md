@@ -9,4 +9,4 @@ Models that tested from outside reproduced each of these. `KnownIssuesTest` show
 | A cancelled task works on while its origin is cut off | No message reaches its host, which must keep `continue` tasks running |
 | A site without a quorum answers `unknown` | An entry that one voter has appended can still commit, so neither answer is certain |
 | A site without a quorum keeps its holds | A release is a commit. The holds block no admission meanwhile, since there is none |
-| A move ends at another site than its answer named | Unavoidable if the winner is lost for good, and so it has no test. [A short cut](bug-move-ends-elsewhere-after-short-cut.md) no longer causes it |
+| A move ends at another site than its answer named | [Unavoidable](bug-answer-names-a-lost-winner.md) if the winner is lost for good (`UnstartedAnswerTest`). [A short cut](bug-move-ends-elsewhere-after-short-cut.md) no longer causes it |
