@@ -25,9 +25,6 @@ final class FailedWinners {
     /** An acknowledged offload then ends within its 10 s once the fault is over. */
     private static final long MAX_ACKNOWLEDGED_DELAY = Timing.fromMillis(2000);
 
-    /** A source asks for no other move until it has forgotten the preparation, and then needs a turn. */
-    private static final long MIN_UPDATE_DELAY = Timing.READINESS_TIMEOUT + Timing.PLANNING_INTERVAL;
-
     /** One spec of one submission of a task. Its failures say nothing about another. */
     private record Version(long firstEpoch, TaskSpec spec) {}
 
@@ -65,7 +62,8 @@ final class FailedWinners {
             delayNanos = PENALTY_DURATION / 2;
         }
         if (winner.getCause() == MoveCause.MOVE_CAUSE_UPDATE) {
-            delayNanos = Math.max(delayNanos, MIN_UPDATE_DELAY);
+            // The source asks for no other move until its notice of this one is older than READINESS_TIMEOUT.
+            delayNanos = Math.max(delayNanos, Timing.OUTAGE_TIMEOUT);
         }
         backoffs.put(winner.getCause(), new Backoff(context.getNowNanos(), delayNanos));
         Penalty penalty = new Penalty(failures.build(), backoffs);
