@@ -20,6 +20,9 @@ Origins and hosts took "not reported ready" for "produces no results". A silent 
 is inherited, or is starting from a preparation. Moves within a site use it, and a status carries it as `may_serve`. The origin prepares such a task, and one whose readiness it has withdrawn itself.
 The end of a silent machine's lease ends the execution, and so begins the cutover.
 
+The second case still failed on real processes when the winner was the origin itself. It had not heard the host's format yet, and took that host for a release without preparations.
+An unheard host is now assumed to have them. If it is older than 0.4.0, a winner that must catch up waits for the cutover deadline, while the task runs.
+
 Dropping a winner on a draining machine was the other option for the third case. It would break an award, and the next winner of an offload would have only the rest of its 9 s.
 
 ## Tests

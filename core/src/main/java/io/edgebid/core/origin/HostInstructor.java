@@ -116,6 +116,11 @@ final class HostInstructor {
         return context.isLocal(site) || peers.getPeer(site).hasFormat(formatVersion);
     }
 
+    /** Unlike the negation of {@link #hasFormat}, this is false of a site that a restarted origin has not heard from. */
+    boolean lacksFormat(String site, int formatVersion) {
+        return !hasFormat(site, formatVersion) && peers.getPeer(site).getReceiptNanos() != Timing.NEVER;
+    }
+
     /** No task starts anywhere without this message, so it waits while this site may have forgotten an execution. */
     void sendConfirm(TaskRecord task) {
         if (context.isReconciling() || context.isAwaitingPeers()) {

@@ -93,7 +93,7 @@ final class Preparations {
     /** Returns whether the origin, the source and the winner all understand a preparation during which the source runs. */
     boolean canKeepRunning(TaskRecord task, Placement winner) {
         return context.getLedger().hasFormat(Formats.RELEASE_0_4)
-                && hosts.hasFormat(task.getPlacement().getSite(), Formats.RELEASE_0_4)
+                && !hosts.lacksFormat(task.getPlacement().getSite(), Formats.RELEASE_0_4)
                 && hosts.hasFormat(winner.getSite(), Formats.RELEASE_0_4);
     }
 

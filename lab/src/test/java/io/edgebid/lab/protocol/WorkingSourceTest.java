@@ -8,12 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,6 +110,23 @@ class WorkingSourceTest extends AbstractUpdateTest {
         assertPreparing(answer, SPARE);
         assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
         assertThat(city.listExecutions(TASK).getLast()).matches(Execution::wasReadyAtStart);
+    }
+
+    @Test
+    void updateAtARestartedOriginThatHasNotHeardFromTheHostIsPrepared() {
+        startReadyTaskAt(HOST, createTask(TASK));
+        FrameCapture frames = city.interceptFrames(isFrom(HOST));
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(600);
+
+        CompletableFuture<ClientReply> reply =
+                city.startRequest(ORIGIN, ClientRequest.newBuilder().setPutTask(createUpdate()));
+        city.advanceMillis(200);
+        frames.stopCapture();
+
+        assertThat(city.awaitAnswer(reply).getSite()).isEqualTo(SPARE);
+        assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
     }
 
     /** The task starts at the drained machine before it is ready there, as a server that must catch up does. */
