@@ -13,11 +13,16 @@ A request ended the preparation before it looked for a winner, since it might ne
 
 ## Fix
 
-A preparation goes on until the request has another winner, as it already did for an acknowledged update. An offload or recall that the present winner suits takes the preparation over,
+A preparation goes on until the request has another winner, as it already did for an acknowledged update. An offload or recall takes over a preparation at the origin,
 with its own cause and deadline, so it needs no second room.
 
-A winner is still dropped first in two cases, in which little is lost. One is a winner that suits the request but has not committed, is silent, or could not take the task.
-The other is a retry at a site that has failed to prepare the task, whose room a repairing `PUT` may need.
+**A regression, found by a model that tested the fix.** At first an offload also took over a winner at another site. It had no fresh sample of that link, and was placed over its latency limit.
+
+A winner is still dropped first in three cases, since the request may need its room. The source keeps running, and the move is negotiated again if the request is refused.
+
+- An offload finds an automatic move's winner at another site. No answer has named that winner.
+- The origin, as the winner, has not committed yet or could not take the task.
+- A `PUT` finds a retry at a site that has failed to prepare the task, which it may repair.
 
 ## Tests
 

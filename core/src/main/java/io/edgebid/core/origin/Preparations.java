@@ -97,12 +97,12 @@ final class Preparations {
                 && hosts.hasFormat(winner.getSite(), Formats.RELEASE_0_4);
     }
 
-    /** Returns whether the winner that prepares the task could be the answer to a request. */
+    /** Returns whether the winner that prepares the task could be the answer to a request. Another site would need a fresh sample. */
     boolean canAdoptWinner(TaskRecord task) {
         Placement winner = task.getPreparation().getWinner();
         return winner.getCommitted()
                 && !winner.hasSpec()
-                && !hosts.isSilent(winner.getSite())
+                && context.isLocal(winner.getSite())
                 && findAbortCause(task.toBuilder()) == null;
     }
 

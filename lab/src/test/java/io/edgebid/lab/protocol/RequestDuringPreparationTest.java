@@ -79,6 +79,20 @@ class RequestDuringPreparationTest extends AbstractUpdateTest {
         assertCommittedTaskCount(SPARE, 0);
     }
 
+    @Test
+    void offloadIsNotPlacedAtADrainsWinnerWhoseLinkHasSlowed() {
+        drainSite(ORIGIN);
+        drainSite(HOST);
+        city.runUntil(() -> !city.listLedgerLines(SPARE).isEmpty(), 3000);
+        city.advanceMillis(500);
+        city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setDraining(false));
+        city.setRoundTrip(ORIGIN, SPARE, 180);
+        city.advanceMillis(1000);
+        assertThat(getTask().getMove().getSite()).isEqualTo(SPARE);
+
+        assertPreparing(city.offloadTask(ORIGIN, TASK), ORIGIN);
+    }
+
     private void drainSite(String site) {
         city.sendDrainRequest(site, DrainRequest.newBuilder().setDraining(true));
     }
