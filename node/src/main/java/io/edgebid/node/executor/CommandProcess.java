@@ -38,6 +38,8 @@ final class CommandProcess {
     private volatile List<ProcessHandle> wrappers = List.of();
 
     private volatile boolean stopTimedOut;
+    /** A process that gets no SIGTERM may take the end of its input for the end of its task. */
+    private volatile boolean stopEndsInput;
 
     /** No method is called on the event loop. */
     interface Listener extends ProcessOutput.ReportHandler {
@@ -133,7 +135,11 @@ final class CommandProcess {
         Thread errorReader = startThread(() -> output.readLines(wrapper.getErrorStream(), null));
         Thread reportReader = startThread(() -> output.readLines(wrapper.getInputStream(), report -> {
             health.recordReport();
-            listener.handleReport(report);
+            if (stopEndsInput && report.name().equals("completed")) {
+                output.logLine("report ignored: completed, after a stop that ends the input of a pipe's reader");
+            } else {
+                listener.handleReport(report);
+            }
         }));
 
         Optional<ProcessHandle> parent = Optional.empty();
@@ -201,7 +207,7 @@ final class CommandProcess {
         ProcessHandle init = wrappers.getLast();
         if (!exit.isDone() && !killRequest.isDone()) {
             stopTimedOut = !new GracefulStop(init, CompletableFuture.anyOf(exit, killRequest), clock)
-                    .stopWithin(context.stopTimeoutMs(), backoff);
+                    .stopWithin(context.stopTimeoutMs(), backoff, () -> stopEndsInput = true);
         }
         wrappers.forEach(ProcessHandle::destroyForcibly);
         listener.onKilled();

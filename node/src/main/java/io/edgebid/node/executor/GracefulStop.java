@@ -56,13 +56,20 @@ final class GracefulStop {
         this.clock = clock;
     }
 
-    /** Returns false if a process still runs after {@code timeoutMs}. The caller then kills whatever remains. */
-    boolean stopWithin(int timeoutMs, PollBackoff backoff) {
+    /**
+     * Returns false if a process still runs after {@code timeoutMs}. The caller then kills whatever remains.
+     *
+     * @param onFilterFound runs before any SIGTERM if a process will get the end of its input instead
+     */
+    boolean stopWithin(int timeoutMs, PollBackoff backoff, Runnable onFilterFound) {
         // It would exit with the command, and the kernel would then kill the descendants.
         sendSignal(init, SIGSTOP);
         // Before any writer exits, since its reader may then still have input.
-        namedPipeDescriptorsByReader =
-                NamedPipes.findReaders(ChildProcesses.streamDescendants(init).toList());
+        List<ProcessHandle> descendants = ChildProcesses.streamDescendants(init).toList();
+        namedPipeDescriptorsByReader = NamedPipes.findReaders(descendants);
+        if (descendants.stream().anyMatch(this::isFilter)) {
+            onFilterFound.run();
+        }
         long startNanos = clock.readNanos();
         long timeoutNanos = MILLISECONDS.toNanos(timeoutMs);
         boolean signaledAll = false;

@@ -4,6 +4,7 @@ import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.node.executor.ProcessWorker.Task;
 import io.edgebid.testing.Prerequisites;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,6 +84,34 @@ class ProcessStopTest {
         assertFinalCheckpoints(
                 Map.of("stop_timeout_ms", 4000),
                 Map.of("read-write", "mkfifo pipe; cat <> pipe & sh task.sh 0.3 1<> pipe"));
+    }
+
+    @Test
+    void stopThatEndsTheInputOfATaskDoesNotCompleteIt() throws Exception {
+        String task = "sh -c 'read frame; echo edgebid:ready; read frame; echo edgebid:completed'";
+        String producer = "sh -c 'echo frame; exec sleep 600'";
+        Map<String, String> scripts = Map.of(
+                "anonymous", producer + " | " + task,
+                "named", "mkfifo frames; " + producer + " > frames & exec " + task + " < frames");
+
+        try (ProcessWorker worker = startWorker(Map.of(), scripts)) {
+            assertThat(List.of(stopTask(worker.startTask("anonymous")), stopTask(worker.startTask("named"))))
+                    .map(ExecutionStatus::getPhase)
+                    .containsOnly(ExecutionPhase.EXECUTION_PHASE_STOPPED);
+        }
+    }
+
+    @Test
+    void completionCountsBeforeAStopAndDuringOneWithoutAFilter() throws Exception {
+        Map<String, String> scripts = Map.of(
+                "before", "(echo edgebid:completed; sleep 600) | cat",
+                "during", "trap 'echo edgebid:completed; exit' TERM; echo edgebid:ready; sleep 600 & wait");
+
+        try (ProcessWorker worker = startWorker(Map.of(), scripts)) {
+            assertThat(List.of(worker.startTask("before").waitUntilEnded(), stopTask(worker.startTask("during"))))
+                    .map(ExecutionStatus::getPhase)
+                    .containsOnly(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        }
     }
 
     /** A filter would get its signal only after half of the timeout, which is longer than the test waits. */
