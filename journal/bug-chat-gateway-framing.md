@@ -11,3 +11,6 @@
 fail without the fixes.
 
 **Cost.** None.
+
+**A regression, found by a model that tested the fix from outside.** If the gateway was stopped during a reply, an HTTP/1.0 client took that reply for complete.
+The reset is now armed from the headers to the last byte. `test_gateway_resets_a_reply_to_http_1_0_when_it_is_stopped` fails without that.

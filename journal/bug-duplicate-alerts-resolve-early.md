@@ -11,3 +11,7 @@
 **Tests.** Two cases in `monitoring/alerts-duration-test.yml`. The first fails without the fix, and the second checks that no other outage holds or raises the alerts.
 
 **Cost.** If that node has died, and so ended the duplicate, the alert lasts until the node returns or leaves Prometheus's configuration.
+
+**A gap and a regression, found by a model that tested the fix with `promtool`.** After one failed scrape, the low count stayed in the rule's window and resolved
+`EdgebidDuplicateExecutions` for 3 minutes. The alert now keeps its state for 150 s after the node returns. And the record revived any node of the last hour that went down, which
+held a later alert. It now renews only its previous result. Each has a case that fails without its fix.

@@ -12,3 +12,7 @@ The descriptor need not be standard input, as in `cat f`. If a filter is its wri
 **Tests.** `ProcessStopTest.namedPipePassesOnTheFinalCheckpoint` and `namedPipeThatItsReaderCanAlsoWritePassesOnTheFinalCheckpoint` fail without the fix. `processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce` checks for false positives.
 
 **Cost.** Each stop first reads two links of each of the task's processes. A reader that never gets the end of its input, as in `cat <> f`, gets SIGTERM only after half of `stop_timeout_ms`, so that stop is slower.
+
+**Still open.** A pipe that its writer opens itself, as in `cat f & task | tee f`, does not make its reader a filter. A wider rule would also withhold SIGTERM from more
+tasks that read their frames from a pipe, and this one has already [caused a worse bug](bug-stop-completes-pipe-reader.md), so it was not tried.
+`namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint` is expected to fail.

@@ -93,6 +93,33 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[6m])', eval_time: 5m, exp_samples: []}
 
+  - name: one scrape of the node with a duplicate fails
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid-a",instance="a0"}', values: 1x20}
+      - {series: 'up{job="edgebid-a",instance="a1"}', values: 1x9 0 1x9}
+      - {series: 'edgebid_leader{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x20}
+      - {series: 'edgebid_site_assigned_tasks{job="edgebid-a",instance="a0",site="a",node="0"}', values: 1x20}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a"}', values: 1x20}
+      - {series: 'edgebid_executions{job="edgebid-a",instance="a1",site="a",node="1",origin="a"}', values: 1x9 stale 1x9}
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="EdgebidDuplicateExecutions",alertstate="firing"}[14m30s]))
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 15}]
+
+  - name: a node is counted in a move, dies at 10m, and has no part in a duplicate from 15m to 20m
+    interval: 1m
+    input_series:
+      - {series: 'up{job="edgebid-a",instance="a0"}', values: 1x30}
+      - {series: 'up{job="edgebid-a",instance="a1"}', values: 1x30}
+      - {series: 'up{job="edgebid-a",instance="a2"}', values: 1x9 0x20}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a0",site="a",node="0",origin="a",task="t"}', values: _ 1x29}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a1",site="a",node="1",origin="a",task="t"}', values: _x15 1x4 stale}
+      - {series: 'edgebid_task_executions{job="edgebid-a",instance="a2",site="a",node="2",origin="a",task="t"}', values: 1x2 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{promise="P2",alertstate="firing"})', eval_time: 19m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'ALERTS{promise="P2"}', eval_time: 21m, exp_samples: []}
+
   - name: a dead site leaves the configuration at 2h
     interval: 1m
     input_series:

@@ -45,7 +45,7 @@ groups:
                 and on (site) ALERTS{alertname="EdgebidDuplicateExecutions"}
               or label_replace(group by (job, instance, origin, task) (edgebid_task_executions), "site", "$1", "origin", "(.*)")
                 and on (site, task) ALERTS{alertname="EdgebidTaskRunsTwice"})
-            or (last_over_time(edgebid:duplicate_node:last[1h]) and on (job, instance) up == 0)
+            or (edgebid:duplicate_node:last and on (job, instance) up == 0)
 
       - alert: EdgebidOvercommitted
         expr: max by (site, resource) (edgebid:site:last{name="edgebid_site_max_reserved_ratio"}) > 1
@@ -56,6 +56,7 @@ groups:
       # Nodes are scraped at different moments, so a moving task can be counted twice. The windows discard that, once they are full.
       # An origin without executions has no series, so its 0 is filled in.
       # Old counts would raise false alerts, so without a leader the alert only keeps its state.
+      # So it does until the low count of a failed scrape has left the window.
       - alert: EdgebidDuplicateExecutions
         expr: |
           min_over_time((sum by (site) (label_replace(sum by (origin) (edgebid_executions), "site", "$1", "origin", "(.*)"))
@@ -64,7 +65,7 @@ groups:
             and on (site) edgebid:site:last offset 2m
             or on (site) (
               (edgebid:site:leaderless or on (site)
-                group by (site) (edgebid:duplicate_node:last{task=""} and on (job, instance) up == 0))
+                group by (site) (edgebid:duplicate_node:last{task=""} and on (job, instance) min_over_time(up[150s]) == 0))
               and on (site) ALERTS{alertname="EdgebidDuplicateExecutions", alertstate="firing"})
         for: 1m
         labels: {severity: critical, promise: P2}

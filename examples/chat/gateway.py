@@ -81,15 +81,19 @@ class TurnHandler(BaseHTTPRequestHandler):
             self.send_text("\n")
             if self.is_chunked:
                 self.wfile.write(b"0\r\n\r\n")
+            else:
+                self.set_reset_on_close(False)
         except TurnError as error:
             # Once the reply has begun, the missing last chunk tells the client that it is incomplete.
             self.close_connection = True
             if not self.headers_sent:
                 self.send_error(error.args[0], explain=error.args[1])
             elif not self.is_chunked:
-                # Without chunks, only a reset does.
-                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-                self.connection.close()
+                self.connection.close()  # Before the server's shutdown() sends FIN.
+
+    def set_reset_on_close(self, enabled):
+        """Without chunks, only a reset marks a reply as incomplete. The kernel also sends it if the gateway dies."""
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", enabled, 0))
 
     def read_turn(self):
         url = urlsplit(self.path)
@@ -171,6 +175,7 @@ class TurnHandler(BaseHTTPRequestHandler):
                 self.send_header("Transfer-Encoding", "chunked")
             else:
                 self.send_header("Connection", "close")
+                self.set_reset_on_close(True)
             self.send_header("Prompt-Token-Count", prompt_token_count)
             self.end_headers()
 

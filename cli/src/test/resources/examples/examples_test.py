@@ -187,6 +187,24 @@ class ExampleTest(unittest.TestCase):
         with self.assertRaises(ConnectionResetError):
             self.send_raw_request(b"POST /t HTTP/1.0\r\nContent-Length: 1\r\n\r\nx", b'{"error": "failed", "status": 502}\n')
 
+    def test_gateway_resets_a_reply_to_http_1_0_when_it_is_stopped(self):
+        class Handler(socketserver.StreamRequestHandler):
+            def handle(self):
+                self.wfile.write(b'{"prompt_token_count": 1}\n')
+                self.rfile.read()
+
+        task_port = self.start_server(socketserver.TCPServer(("127.0.0.1", 0), Handler))
+        self.start_node([{"fencing_token": 1, "site": "a", "endpoint": f"127.0.0.1:{task_port}"}])
+        gateway = self.start_script("chat/gateway.py", "--dir", ".", "--site", "a", "--port", 0)
+        with socket.create_connection(("127.0.0.1", int(gateway.stdout.readline().split()[-1])), TIMEOUT_S) as connection:
+            connection.sendall(b"POST /t HTTP/1.0\r\nContent-Length: 1\r\n\r\nx")
+            connection.recv(1)
+
+            os.kill(gateway.pid, signal.SIGTERM)
+
+            with connection.makefile("rb") as response:
+                self.assertRaises(ConnectionResetError, response.read)
+
     def test_history_has_each_token_and_a_move_keeps_the_reply(self):
         chunks = self.send_turn("hello")[:-1]
         tokens = [token for chunk in chunks for token in chunk["tokens"]]

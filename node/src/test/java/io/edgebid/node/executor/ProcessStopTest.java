@@ -114,6 +114,14 @@ class ProcessStopTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: only a named pipe that is a standard output or error makes its reader a filter",
+            withExceptions = AssertionError.class)
+    void namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint() throws Exception {
+        assertFinalCheckpoints(Map.of(), Map.of("tee", "mkfifo copy; cat copy & sh task.sh 2 | tee copy > /dev/null"));
+    }
+
     /** A filter would get its signal only after half of the timeout, which is longer than the test waits. */
     @Test
     void processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce() throws Exception {
