@@ -14,3 +14,5 @@ The origin has the same disks and files in both runs, and hears neither site, so
 **What changed.** Only the restore procedure, which now repeats the removals.
 
 **Test.** `OutdatedDirectoryTest.restoreRestartsTheTasksOfADeletedHostAndWitness` is expected to fail. `removingADeletedHostAgainRestartsItsTasksAfterARestore` covers the new step.
+
+A model that followed that step found it wrong at first: a removal needs 7 s of silence, the site is ready after 4 s, and the step called every refusal harmless.
