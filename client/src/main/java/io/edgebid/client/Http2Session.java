@@ -72,6 +72,9 @@ final class Http2Session extends Http2EventAdapter {
     private final SequencedSet<Exchange> waitingExchanges = new LinkedHashSet<>();
 
     private long lastReadNanos = startNanos;
+    /** The node has received everything that was written before this time, since it has answered what was written then. */
+    private long deliveredNanos = startNanos;
+
     private boolean reused;
 
     private static final class Exchange {
@@ -79,6 +82,7 @@ final class Http2Session extends Http2EventAdapter {
         final Promise<Response> response;
         final long startNanos = System.nanoTime();
         final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        long writeNanos;
         int status;
         boolean leader;
         boolean busy;
@@ -166,6 +170,7 @@ final class Http2Session extends Http2EventAdapter {
 
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long sentNanos) {
+        deliveredNanos = Math.max(deliveredNanos, sentNanos);
         observer.onRoundTrip().accept(Math.max(0, System.nanoTime() - sentNanos));
     }
 
@@ -248,6 +253,7 @@ final class Http2Session extends Http2EventAdapter {
         request.headers().forEach((name, value) -> headers.add(name.toLowerCase(), value));
         headers.addLong(SENT_HEADER, getUptimeMs());
         int streamId = connection.local().incrementAndGetNextStreamId();
+        exchange.writeNanos = System.nanoTime();
         exchangesByStreamId.put(streamId, exchange);
         boolean hasBody = request.body().length > 0;
         codec.encoder()
@@ -263,6 +269,7 @@ final class Http2Session extends Http2EventAdapter {
     private void finishExchange(int streamId, Exchange exchange) {
         exchangesByStreamId.remove(streamId);
         reused = true;
+        deliveredNanos = Math.max(deliveredNanos, exchange.writeNanos);
         exchange.response.trySuccess(
                 new Response(exchange.status, exchange.leader, exchange.busy, exchange.body.toByteArray()));
     }
@@ -270,11 +277,12 @@ final class Http2Session extends Http2EventAdapter {
     /**
      * Leaves the stream open on a live connection: the node answers every request, and treats many resets as an attack.
      * A power loss closes no connection, so a silent one is replaced. The error code makes a paused node drop its input.
-     * One that has had no response is replaced too: its node may have no earlier send time with which to date a late request.
+     * So is one that may still deliver the request, which its node could take for a new one.
      */
     private void abandonExchange(Exchange exchange) {
-        waitingExchanges.remove(exchange);
-        boolean live = reused && lastReadNanos - exchange.startNanos >= 0;
+        boolean live = waitingExchanges.remove(exchange)
+                ? reused && lastReadNanos - exchange.startNanos >= 0
+                : deliveredNanos - exchange.writeNanos > 0;
         if (!live && channel.isActive() && !connection.goAwaySent()) {
             var _ = codec.goAway(
                     codecContext, 0, Http2Error.CANCEL.code(), Unpooled.EMPTY_BUFFER, codecContext.newPromise());

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.ReferenceCountUtil;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
@@ -136,6 +137,34 @@ class Http2SessionTest {
         connection
                 .writeAndFlush(new DefaultHttp2SettingsFrame(new Http2Settings()))
                 .sync();
+
+        assertThat(cancel.handle((_, cause) -> cause).join()).isNotNull();
+
+        assertThat(connection.closeFuture().await(5_000))
+                .as("the connection is closed")
+                .isTrue();
+    }
+
+    @Test
+    void closesAConnectionThatHasAnsweredOnlyAnEarlierRequestWhenItsCancelFails() throws InterruptedException {
+        SiteClient client = createClient(first);
+        var health = client.getHealth();
+        Exchange earlier = first.takeRequest();
+        Channel connection = earlier.getConnection();
+        // The node reads nothing more, as if the client's link delayed its cancel and its pings.
+        connection
+                .eventLoop()
+                .submit(() -> connection.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object message) {
+                        ReferenceCountUtil.release(message);
+                    }
+                }))
+                .sync();
+        var cancel = client.cancelTask("a");
+        Thread.sleep(200);
+        earlier.sendResponse(HEALTH);
+        health.join();
 
         assertThat(cancel.handle((_, cause) -> cause).join()).isNotNull();
 
