@@ -15,3 +15,6 @@ server's reports. Both kinds of task now use the periodic check's own search, wh
 **Cost.** One more read of the socket table for each task that becomes ready. A port that closes before the node has read the table still counts as one that was never open:
 the kernel keeps no record of it.
 Requiring a listener would make every task without a port not ready. `ModelServerTest.taskWhosePortClosesBeforeTheNodeHasSeenItIsNotReady` is expected to fail.
+
+**A gap, found by a model that tested the fix from outside.** In a burst of 150 tasks, half stayed `ready`: the table and the server's descriptors were read again for each task.
+They are now read once for each batch. `PortHealthTest.descriptorsOfAServerAreReadOnceForABurstOfTasks` fails without that.

@@ -80,8 +80,8 @@ final class HealthMonitor implements AutoCloseable {
             if (first != null) {
                 List<PortHealth> batch = new ArrayList<>(List.of(first));
                 newReadyPorts.drainTo(batch);
-                BitSet listening = TcpPorts.readListening();
-                batch.stream().filter(ports::contains).forEach(port -> port.detectListener(listening));
+                batch.retainAll(ports);
+                PortHealth.detectListeners(batch, TcpPorts.readListening());
             }
         }
     }
@@ -92,6 +92,7 @@ final class HealthMonitor implements AutoCloseable {
         processes.forEach(ProcessHealth::checkProcesses);
         List<PortHealth> checked = List.copyOf(ports);
         BitSet listening = TcpPorts.readListening();
+        PortHealth.detectListeners(checked, listening);
         BitSet connected = checked.stream().anyMatch(health -> health.hasStoppedListening(listening))
                 ? TcpPorts.readConnected()
                 : new BitSet();

@@ -1,6 +1,8 @@
 package io.edgebid.node.executor;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,6 @@ final class PortHealth {
 
     /** A server for one stream may stop listening once it has its connection. */
     void checkPort(BitSet listeningPorts, BitSet connectedPorts) {
-        detectListener(listeningPorts);
         boolean closed = hasStoppedListening(listeningPorts) && !connectedPorts.get(port);
         // One reading can miss a socket while the table changes.
         notReadyReason = closed && wasClosed ? "the process closed port " + port : "";
@@ -60,21 +61,26 @@ final class PortHealth {
         return probedPort == port && TcpPorts.readListening().get(port) && !TcpPorts.isListening(taskInit, port);
     }
 
-    /** Blocks. */
-    void detectListener(BitSet listeningPorts) {
+    /** Blocks. Reads the descriptors of a model server only once for all of its tasks. */
+    static void detectListeners(List<PortHealth> ports, BitSet listeningPorts) {
+        BiPredicate<ProcessHandle, Integer> isListening = TcpPorts.createListenerCache();
+        ports.forEach(health -> health.detectListener(listeningPorts, isListening));
+    }
+
+    private void detectListener(BitSet listeningPorts, BiPredicate<ProcessHandle, Integer> isListening) {
         int reportedPort = endpointPort;
         if (!listeningPorts.get(port)
                 && listeningPorts.get(reportedPort)
                 && reportedPort != foreignPort
                 && init != null) {
             // This reads all of the task's descriptors, which is too slow for every check.
-            if (TcpPorts.isListening(init, reportedPort)) {
+            if (isListening.test(init, reportedPort)) {
                 port = reportedPort;
             } else {
                 foreignPort = reportedPort;
             }
         }
-        if (!hasListened && listeningPorts.get(port) && init != null && TcpPorts.isListening(init, port)) {
+        if (!hasListened && listeningPorts.get(port) && init != null && isListening.test(init, port)) {
             hasListened = true;
         }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -58,7 +59,7 @@ final class ProcessHealth {
         if (!hasBeenReady() && model.isReadyOn(event)) {
             port.startChecking(getInit());
             // It may close its port before the next check.
-            port.detectListener(TcpPorts.readListening());
+            PortHealth.detectListeners(List.of(port), TcpPorts.readListening());
             recordReport();
             readiness.complete(true);
         }

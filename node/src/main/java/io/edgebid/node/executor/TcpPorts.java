@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 
 /** The local ports in the kernel's table of TCP sockets. Unlike a connection attempt, no process notices this. */
 final class TcpPorts {
@@ -38,34 +40,51 @@ final class TcpPorts {
      * any other program may, such as a task of another node on this host.
      */
     static boolean isListening(ProcessHandle init, int port) {
-        Set<Path> sockets = new HashSet<>();
-        readSockets(LISTEN, (socketPort, fields) -> {
-            if (socketPort == port) {
-                sockets.add(Path.of("socket:[" + fields[REMAINDER_INDEX].split(" +", -1)[INODE_INDEX] + "]"));
-            }
-        });
-        return !sockets.isEmpty()
-                && StoppedProcesses.listProcesses(init).stream().anyMatch(process -> hasSocket(process, sockets));
+        return createListenerCache().test(init, port);
     }
 
-    private static boolean hasSocket(Path process, Set<Path> sockets) {
+    /** Returns {@link #isListening} for one moment: it reads the table, and each task's descriptors, at most once. */
+    static BiPredicate<ProcessHandle, Integer> createListenerCache() {
+        Map<Path, Integer> portsBySocket = new HashMap<>();
+        IdentityHashMap<ProcessHandle, BitSet> portsByInit = new IdentityHashMap<>();
+        return (init, port) -> {
+            if (portsBySocket.isEmpty()) {
+                readSockets(
+                        LISTEN,
+                        (socketPort, fields) -> portsBySocket.put(
+                                Path.of("socket:[" + fields[REMAINDER_INDEX].split(" +", -1)[INODE_INDEX] + "]"),
+                                socketPort));
+            }
+            return portsBySocket.containsValue(port)
+                    && portsByInit
+                            .computeIfAbsent(init, _ -> readOwnPorts(init, portsBySocket))
+                            .get(port);
+        };
+    }
+
+    private static BitSet readOwnPorts(ProcessHandle init, Map<Path, Integer> portsBySocket) {
+        BitSet ports = new BitSet();
+        StoppedProcesses.listProcesses(init).forEach(process -> collectPorts(process, portsBySocket, ports));
+        return ports;
+    }
+
+    private static void collectPorts(Path process, Map<Path, Integer> portsBySocket, BitSet ports) {
         try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(process.resolve("fd"))) {
             for (Path descriptor : descriptors) {
                 try {
-                    if (sockets.contains(Files.readSymbolicLink(descriptor))) {
-                        return true;
+                    Integer port = portsBySocket.get(Files.readSymbolicLink(descriptor));
+                    if (port != null) {
+                        ports.set(port);
                     }
                 } catch (NoSuchFileException _) {
                     // It has just closed that one, and a later one may be the socket.
                 }
             }
-            return false;
         } catch (AccessDeniedException _) {
             // A container's root may lack CAP_SYS_PTRACE, and the socket is most likely the task's.
-            return true;
+            portsBySocket.values().forEach(ports::set);
         } catch (IOException | DirectoryIteratorException _) {
             // It has just exited.
-            return false;
         }
     }
 

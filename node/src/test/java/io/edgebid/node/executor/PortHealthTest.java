@@ -6,6 +6,9 @@ import io.edgebid.testing.Prerequisites;
 import java.lang.reflect.Proxy;
 import java.net.ServerSocket;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -37,11 +40,36 @@ class PortHealthTest {
             listeningPorts.set(ASSIGNED_PORT, assignedPortOpen);
 
             for (int index = 0; index < 10; index++) {
+                PortHealth.detectListeners(List.of(health), listeningPorts);
                 health.checkPort(listeningPorts, new BitSet());
             }
         }
 
         assertThat(readCount).hasValue(expectedReadCount);
+    }
+
+    @Test
+    void descriptorsOfAServerAreReadOnceForABurstOfTasks() throws Exception {
+        AtomicInteger readCount = new AtomicInteger();
+        ProcessHandle init = (ProcessHandle)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ProcessHandle.class}, (_, _, _) -> {
+                    readCount.incrementAndGet();
+                    return 0L;
+                });
+        BlockingQueue<Integer> readCounts = new LinkedBlockingQueue<>();
+        try (ServerSocket listener = new ServerSocket(0);
+                HealthMonitor monitor = new HealthMonitor()) {
+            for (int index = 0; index < 10; index++) {
+                PortHealth health = new PortHealth(listener.getLocalPort());
+                health.startChecking(init);
+                monitor.addReadyPort(health);
+            }
+
+            monitor.start(_ -> readCounts.add(readCount.get()));
+
+            // The first check, and then the burst and the second check.
+            assertThat(List.of(readCounts.take(), readCounts.take())).containsExactly(1, 3);
+        }
     }
 
     @Test
