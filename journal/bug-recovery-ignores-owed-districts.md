@@ -9,7 +9,10 @@
 **Fix.** The demand of such a task has only the districts that both versions allow. The owed list alone would place the old version where its own spec forbids it.
 The latency limit is not narrowed: it is a need of each version, and the old one is still placed within its own.
 
-**Test.** `OwedUpdateTest.oldVersionRestartsOnlyInADistrictThatBothAllow`.
+**A regression, found by a model that tested the fix from outside.** With disjoint lists and an update that had failed, the old version had no site at all. It stayed over its latency limit, and the loss of its host started the failed version.
+In that case it now keeps its own districts, in one of which it has been running since the `PUT` anyway.
+
+**Tests.** `OwedUpdateTest.oldVersionRestartsOnlyInADistrictThatBothAllow` and `failedUpdateToAnotherDistrictLeavesTheOldVersionItsOwn`.
 
 **Cost.** If no site in a common district has room, the task is pending until one has, or until the new version fits. Its old version cannot be drained to another site meanwhile.
 

@@ -99,6 +99,10 @@ public record Demand(
                 : spec.getAllowedDistrictsList().stream()
                         .filter(owedDistricts::contains)
                         .toList();
+        if (common.isEmpty() && task.getOwedMove().getPreparationFailed()) {
+            // The old version would have no site, so its recovery would start the one that has failed.
+            return spec;
+        }
         return spec.toBuilder()
                 .clearAllowedDistricts()
                 .addAllAllowedDistricts(common.isEmpty() ? NO_DISTRICTS : common)

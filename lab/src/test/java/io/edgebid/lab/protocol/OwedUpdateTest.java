@@ -158,6 +158,21 @@ class OwedUpdateTest extends AbstractUpdateTest {
     }
 
     @Test
+    void failedUpdateToAnotherDistrictLeavesTheOldVersionItsOwn() {
+        startReadyTaskAt(HOST, createTask(TASK).addAllowedDistricts(HOST).addAllowedDistricts(ORIGIN));
+        failPreparations(SPARE, 100);
+        assertThat(putTask(newVersion.addAllowedDistricts(SPARE)).getPreparing())
+                .isTrue();
+        city.advanceMillis(1000);
+
+        city.getNode(HOST, 3).kill();
+        city.advanceMillis(12_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertThat(getTask().getSpec().getModel()).isEqualTo(createTask(TASK).getModel());
+    }
+
+    @Test
     void shutdownOfTheWinnersMachineIsNoFailureOfTheVersion() {
         startCity(CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
