@@ -23,6 +23,8 @@ The end of a silent machine's lease ends the execution, and so begins the cutove
 The second case still failed on real processes when the winner was the origin itself. It had not heard the host's format yet, and took that host for a release without preparations.
 An unheard host is now assumed to have them. If it is older than 0.4.0, a winner that must catch up waits for the cutover deadline, while the task runs.
 
+A model that tested the fix found that a new leader of the origin had lost `may_serve`, and again skipped the preparation. A leader now remembers which tasks are known to produce no results, and prepares all others.
+
 Dropping a winner on a draining machine was the other option for the third case. It would break an award, and the next winner of an offload would have only the rest of its 9 s.
 
 ## Tests

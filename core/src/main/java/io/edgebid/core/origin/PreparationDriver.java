@@ -71,9 +71,7 @@ public final class PreparationDriver {
 
         /** A stop that this origin has not asked for is a move within the host's site, which continues the task. */
         void recordReadiness(PlacementStatus status, long nowNanos) {
-            if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY
-                    || status.getMayServe()
-                    || status.getNotReadyReason().equals(NotReadyReasons.MOVING)) {
+            if (mayServe(status) || status.getNotReadyReason().equals(NotReadyReasons.MOVING)) {
                 outageCutoverNanos = Long.MAX_VALUE;
             } else {
                 boolean starting = status.getNotReadyReason().isEmpty();
@@ -87,8 +85,8 @@ public final class PreparationDriver {
     private final Preparations preparations;
     private final TaskTable tasks;
     private final Map<String, Transfer> transfersByTaskId = new HashMap<>();
-    /** The epochs whose latest status has {@code may_serve}. */
-    private final Map<String, Long> servingEpochsByTaskId = new HashMap<>();
+    /** The epochs that are known to produce no results. A new leader knows of none until their hosts have reported. */
+    private final Map<String, Long> idleEpochsByTaskId = new HashMap<>();
 
     PreparationDriver(LeaderContext context, HostInstructor hosts, Preparations preparations) {
         this.context = context;
@@ -100,7 +98,7 @@ public final class PreparationDriver {
     /** Forces the cutovers that are due and repeats lost messages. Runs {@code afterEach} after each task. */
     public void tick(Runnable afterEach) {
         transfersByTaskId.keySet().removeIf(taskId -> findPreparing(taskId) == null);
-        servingEpochsByTaskId.entrySet().removeIf(entry -> {
+        idleEpochsByTaskId.entrySet().removeIf(entry -> {
             TaskRecord task = tasks.findById(entry.getKey());
             return task == null || !task.hasPlacement() || task.getEpoch() != entry.getValue();
         });
@@ -130,7 +128,13 @@ public final class PreparationDriver {
         Placement source = task.getPlacement();
         return source.getReady()
                 || source.getNotReadyReason().equals(NotReadyReasons.UNOBSERVED)
-                || servingEpochsByTaskId.getOrDefault(task.getSpec().getId(), -1L) == task.getEpoch();
+                || idleEpochsByTaskId.getOrDefault(task.getSpec().getId(), -1L) != task.getEpoch();
+    }
+
+    private static boolean mayServe(PlacementStatus status) {
+        return status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY
+                || status.getMayServe()
+                || status.getProgressUnknown();
     }
 
     /** Commits the decision, and asks the winner to prepare. */
@@ -190,10 +194,10 @@ public final class PreparationDriver {
 
     /** Call it once the record has the checkpoint of the status. */
     void handleSourceStatus(PlacementStatus status, boolean stale) {
-        if (!stale && status.getMayServe()) {
-            servingEpochsByTaskId.put(status.getAttempt().getTaskId(), status.getEpoch());
+        if (!stale && !mayServe(status)) {
+            idleEpochsByTaskId.put(status.getAttempt().getTaskId(), status.getEpoch());
         } else if (!stale) {
-            servingEpochsByTaskId.remove(status.getAttempt().getTaskId());
+            idleEpochsByTaskId.remove(status.getAttempt().getTaskId());
         }
         TaskRecord task = findPreparing(status.getAttempt().getTaskId());
         if (task == null) {

@@ -129,6 +129,31 @@ class WorkingSourceTest extends AbstractUpdateTest {
         assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
     }
 
+    @Test
+    void updateAfterAFailoverIsPreparedUntilTheHostHasReported() {
+        startReadyTaskAt(ORIGIN, createCamera());
+        setDraining(SPARE, true);
+        assertPreparing(city.awaitAnswer(startOffload(TASK, CAMERA_LOAD_MILLIS - 1000)), HOST);
+        setDraining(SPARE, false);
+        city.runUntil(() -> city.listExecutions(TASK).size() == 2, CAMERA_LOAD_MILLIS);
+        city.advanceMillis(300);
+        FrameCapture reports = city.interceptFrames(
+                isFrom(HOST).and(hasMessage(message -> message.hasStatus() || message.hasLeaseRequest())));
+        city.getLeader(ORIGIN).cutPower();
+        city.advanceMillis(600);
+        assertThat(getTask().getReady()).isFalse();
+
+        CompletableFuture<ClientReply> reply =
+                city.startRequest(ORIGIN, ClientRequest.newBuilder().setPutTask(createUpdate()));
+        city.advanceMillis(200);
+        reports.stopCapture();
+
+        assertPreparing(city.awaitAnswer(reply), SPARE);
+        city.advanceMillis(15_000);
+        assertExecutionSites(TASK, ORIGIN, HOST, SPARE);
+        assertThat(city.listExecutions(TASK).getLast()).matches(Execution::wasReadyAtStart);
+    }
+
     /** The task starts at the drained machine before it is ready there, as a server that must catch up does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
