@@ -24,6 +24,7 @@ The second case still failed on real processes when the winner was the origin it
 An unheard host is now assumed to have them. If it is older than 0.4.0, a winner that must catch up waits for the cutover deadline, while the task runs.
 
 A model that tested the fix found that a new leader of the origin had lost `may_serve`, and again skipped the preparation. A leader now remembers which tasks are known to produce no results, and prepares all others.
+The random runs (seed 450) then found an offload of a loading task that was answered `started: false` with no fault. So a requested offload or recall still moves a task at once that is merely starting. Updates and automatic moves prepare it.
 
 Dropping a winner on a draining machine was the other option for the third case. It would break an award, and the next winner of an offload would have only the rest of its 9 s.
 
@@ -34,4 +35,4 @@ Dropping a winner on a draining machine was the other option for the third case.
 ## Cost
 
 If the source's machine is really dead, the cutover begins after its lease has ended and not before. That adds a tick and a round trip, in which the host may restart the task on another machine.
-A task that is still loading after a forced cutover is prepared for its next move. With a host or an origin of release 0.4.0, moves between sites behave as before.
+A task that is still loading after a forced cutover is prepared for an update or an automatic move. With a host or an origin of release 0.4.0, moves between sites behave as before.

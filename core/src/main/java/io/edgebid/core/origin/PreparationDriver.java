@@ -42,6 +42,8 @@ public final class PreparationDriver {
     /** A source that starts on another machine of its site may be ready at once, which only the next renewal reports. */
     private static final long SOURCE_START_TIMEOUT = Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.LEADER_CHANGE_TIMEOUT;
 
+    private record UnreadyReport(long epoch, boolean mayServe) {}
+
     /** The progress of one winner. */
     private static final class Transfer {
         final long attemptId;
@@ -85,8 +87,8 @@ public final class PreparationDriver {
     private final Preparations preparations;
     private final TaskTable tasks;
     private final Map<String, Transfer> transfersByTaskId = new HashMap<>();
-    /** The epochs that are known to produce no results. A new leader knows of none until their hosts have reported. */
-    private final Map<String, Long> idleEpochsByTaskId = new HashMap<>();
+    /** The tasks whose latest status is not ready. A new leader knows of none until their hosts have reported. */
+    private final Map<String, UnreadyReport> reportsByTaskId = new HashMap<>();
 
     PreparationDriver(LeaderContext context, HostInstructor hosts, Preparations preparations) {
         this.context = context;
@@ -98,9 +100,11 @@ public final class PreparationDriver {
     /** Forces the cutovers that are due and repeats lost messages. Runs {@code afterEach} after each task. */
     public void tick(Runnable afterEach) {
         transfersByTaskId.keySet().removeIf(taskId -> findPreparing(taskId) == null);
-        idleEpochsByTaskId.entrySet().removeIf(entry -> {
+        reportsByTaskId.entrySet().removeIf(entry -> {
             TaskRecord task = tasks.findById(entry.getKey());
-            return task == null || !task.hasPlacement() || task.getEpoch() != entry.getValue();
+            return task == null
+                    || !task.hasPlacement()
+                    || task.getEpoch() != entry.getValue().epoch();
         });
         for (TaskRecord listed : tasks.listPreparing()) {
             TaskRecord task = findPreparing(listed.getSpec().getId());
@@ -123,12 +127,22 @@ public final class PreparationDriver {
         return true;
     }
 
-    /** Returns whether a stop could interrupt the task's results, so that a winner should prepare it first. */
-    boolean mayServe(TaskRecord task) {
+    /**
+     * Returns whether a stop could interrupt the task's results, so that a winner should prepare it first.
+     *
+     * @param startExpected an offload or recall waits for the start, which without a fault only a ready task may delay
+     */
+    boolean mayServe(TaskRecord task, boolean startExpected) {
         Placement source = task.getPlacement();
-        return source.getReady()
-                || source.getNotReadyReason().equals(NotReadyReasons.UNOBSERVED)
-                || idleEpochsByTaskId.getOrDefault(task.getSpec().getId(), -1L) != task.getEpoch();
+        if (source.getReady() || source.getNotReadyReason().equals(NotReadyReasons.UNOBSERVED)) {
+            return true;
+        }
+        UnreadyReport report = reportsByTaskId.get(task.getSpec().getId());
+        if (report == null || report.epoch() != task.getEpoch()) {
+            return !startExpected;
+        }
+        return report.mayServe()
+                && !(startExpected && source.getNotReadyReason().isEmpty());
     }
 
     private static boolean mayServe(PlacementStatus status) {
@@ -194,10 +208,11 @@ public final class PreparationDriver {
 
     /** Call it once the record has the checkpoint of the status. */
     void handleSourceStatus(PlacementStatus status, boolean stale) {
-        if (!stale && !mayServe(status)) {
-            idleEpochsByTaskId.put(status.getAttempt().getTaskId(), status.getEpoch());
+        if (!stale && status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY) {
+            reportsByTaskId.put(
+                    status.getAttempt().getTaskId(), new UnreadyReport(status.getEpoch(), mayServe(status)));
         } else if (!stale) {
-            idleEpochsByTaskId.remove(status.getAttempt().getTaskId());
+            reportsByTaskId.remove(status.getAttempt().getTaskId());
         }
         TaskRecord task = findPreparing(status.getAttempt().getTaskId());
         if (task == null) {

@@ -132,7 +132,8 @@ final class Suspensions {
         // Another task waits for the room, which it should not do for a cutover that is forced anyway.
         long minDurationNanos = cause == MoveCause.MOVE_CAUSE_MAKE_ROOM ? readyNanos : 0;
         if (nowNanos + minDurationNanos >= cutoverNanos
-                || !(origin.getDriver().mayServe(task) || Placements.isForFailedUpdate(task, winner))
+                || !(origin.getDriver().mayServe(task, /* startExpected= */ move.request != null && !move.isUpdate())
+                        || Placements.isForFailedUpdate(task, winner))
                 || !origin.isSettled(task)
                 || !preparations.canKeepRunning(task, winner)) {
             return false;

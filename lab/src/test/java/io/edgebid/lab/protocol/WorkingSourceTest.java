@@ -154,6 +154,15 @@ class WorkingSourceTest extends AbstractUpdateTest {
         assertThat(city.listExecutions(TASK).getLast()).matches(Execution::wasReadyAtStart);
     }
 
+    @Test
+    void recallOfATaskThatIsLoadingAfterAForcedCutoverStartsAtOnce() {
+        startReadyTask(createChat(), HOST);
+        assertPreparing(city.awaitAnswer(startOffload(TASK, 1000)), HOST);
+        city.advanceMillis(3000);
+
+        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+    }
+
     /** The task starts at the drained machine before it is ready there, as a server that must catch up does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
