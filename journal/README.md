@@ -109,6 +109,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A changed site default restarted unchanged tasks](bug-changed-default-updates-tasks.md)
 - [A changed `peer_port` stopped large checkpoints](bug-changed-peer-port-stops-checkpoints.md)
 - [Changing `user` left every node unable to restart](bug-changed-user.md)
+- [The chat gateway took half a message, and sent chunks to HTTP/1.0](bug-chat-gateway-framing.md)
 - [The chat gateway ignored a client that had closed its sending direction](bug-chat-gateway-half-close.md)
 - [A chat message with a camera's id failed that camera](bug-chat-message-fails-camera.md)
 - [The chat example lost the tokens of split characters](bug-chat-multibyte-tokens.md)
@@ -122,6 +123,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A completion made a witness discard its stored state](bug-completion-discards-relayed-state.md)
 - [The completion of an old version ended an acknowledged update](bug-completion-ends-updated-task.md)
 - [One copied voter directory ran the site's tasks twice](bug-copied-voter-directory.md)
+- [A false duplicate alert at a site's first scrapes](bug-count-alerts-at-first-scrapes.md)
 - [A task was cut over to a site beyond its latency limit](bug-cutover-beyond-latency-limit.md)
 - [The dashboard miscounted retried and replaced moves](bug-dashboard-miscounts-retries.md)
 - [The dashboard and the report showed stale or wrong figures as current](bug-dashboard-stale-labels.md)
@@ -136,10 +138,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A drain with a long answer could be executed twice](bug-drain-repeated-after-failover.md)
 - [A drain stalled, and listed nothing as blocked](bug-drain-stalls-silently.md)
 - [The guest of a restored host stayed pending while its witness was down](bug-dropped-guest-stays-pending.md)
+- [Alerts on duplicates resolved when the duplicate's node became unreachable](bug-duplicate-alerts-resolve-early.md)
 - [A process completed up to 0.11 s before its duration](bug-early-completion.md)
 - [Empty disks lost placements silently](bug-empty-disks.md)
 - [`last_failure` returned escaped parameters](bug-escaped-parameters-in-failure.md)
 - [A subscription missed events without a gap](bug-events-missed-without-gap.md)
+- [`last_failure` revealed the parameters of a long-lived task](bug-evicted-parameters-in-failure.md)
 - [The wait for an eviction used up `startup_timeout_s`](bug-eviction-uses-up-startup-timeout.md)
 - [Making room and shedding undid each other](bug-evictions-in-vain.md)
 - [A resumed node executed requests of any age](bug-expired-requests.md)
@@ -150,7 +154,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A far host's large states fell behind at 2% of its rate](bug-far-host-states-fall-behind.md)
 - [A restart with a fast wall clock made a later restore lower the tokens](bug-fast-clock-at-restart.md)
 - [A new site does not start while one standby is missing](bug-first-start-needs-every-machine.md)
-- [The completion of a forgotten task ends a restored task with its id](bug-forgotten-task-ends-restored-task.md)
+- [The completion of a forgotten task ended a restored task with its id](bug-forgotten-task-ends-restored-task.md)
 - [After `site recover`, a forgotten task took its model server with it](bug-forgotten-task-kills-server.md)
 - [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
 - [Freed room started a broken version in place of the working one](bug-freed-room-starts-broken-update.md)
@@ -165,6 +169,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Idle model servers blocked admissions through their ports](bug-idle-servers-hold-ports.md)
 - [Routes ignored a query or body that they do not take](bug-ignored-query-and-body.md)
 - [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
+- [A model server's end lost final states without an error](bug-killed-server-hides-lost-state.md)
 - [A loss that the origin could know of showed no error](bug-known-loss-shown-late.md)
 - [Past saturation, only the Java client's answers are in time](bug-late-answers-past-saturation.md)
 - [A node that started late after a restart of its site lost its saved states](bug-late-node-after-site-restart.md)
@@ -189,6 +194,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Model servers used more than their machine's memory](bug-model-servers-exceed-memory.md)
 - [A move ended at another site after a short cut, or stopped its task for a lost winner](bug-move-ends-elsewhere-after-short-cut.md)
 - [A move stopped its task while the origin waited for its peers](bug-moves-during-the-wait-for-peers.md)
+- [A named pipe dropped the final checkpoint](bug-named-pipe-drops-final-checkpoint.md)
 - [A new leader restarted a pending task just before its state arrived](bug-new-leader-restarts-before-state.md)
 - [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
 - [Steady submissions raised the alert for tasks that run nowhere](bug-open-requests-count-as-pending.md)
@@ -199,16 +205,21 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A `PUT` that named the task's own site lost a state over 1 MiB](bug-pinned-update-moves-oversized-state.md)
 - [A pipeline dropped a late final checkpoint](bug-pipeline-drops-final-checkpoint.md)
 - [Policies ignored the weights of model servers](bug-policies-ignore-weights.md)
+- [A task that closed its port before the first check stayed `ready`](bug-port-closed-before-first-check.md)
 - [A winner was never prepared if the state changed faster than it travelled](bug-preparation-chases-state.md)
 - [A task's private directories could fill the memory](bug-private-directories-fill-memory.md)
 - [A probe could pass against another task](bug-probe-of-foreign-port.md)
 - [`apply --prune` cancelled tasks for an invalid file](bug-prune-before-validation.md)
 - [A recovered site with a voter of release 0.4.0 dropped its guests at each failover](bug-reconciled-at-each-failover.md)
+- [A dead guest stayed `ready` after a forced recovery of its host](bug-recovered-host-keeps-dead-guest-ready.md)
 - [A forced recovery during an upgrade left the site without a leader](bug-recovery-during-upgrade.md)
+- [A recovery placed a task in a district that its acknowledged update forbids](bug-recovery-ignores-owed-districts.md)
 - [`site recover` destroyed a remote task's state of over 1 MiB](bug-recovery-loses-oversized-state.md)
 - [A request was refused as `no_capacity` beside room, or as `site_unreachable` for a removed site](bug-refusal-beside-room.md)
 - [A second node's refusal could hide a recovery](bug-refusal-hides-recovery.md)
 - [A refused offload could move its task](bug-refused-offload-moves-task.md)
+- [`site recover` was refused, and took effect](bug-refused-recovery-takes-effect.md)
+- [A refused request dropped the winner of another move](bug-refused-request-drops-winner.md)
 - [A 4xx for a request that took effect](bug-rejection-hides-success.md)
 - [A relinked `secret_directory` stayed readable](bug-relinked-secret-directory.md)
 - [The removal of a witness had to be repeated after its deletion](bug-removal-lasted-one-term.md)
@@ -216,12 +227,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [After `site remove`, origin and host disagreed on the witnesses](bug-removed-witness.md)
 - [A replaced `secret_directory` in a shared path is readable for 1 s](bug-replaced-secret-directory.md)
 - [A task that moved to a reported endpoint was never ready again](bug-reported-endpoint-not-ready.md)
+- [After a failover, a request was refused for its own hold (partly open)](bug-request-refused-for-its-own-hold.md)
 - [A rerun went on after its late completion, while an update was owed](bug-rerun-outlives-late-completion.md)
 - [The stop of a rerun cleared the error for a lost final state](bug-rerun-stop-clears-error.md)
 - [A returning origin restarts tasks before their states have come from a witness](bug-restart-before-relayed-state.md)
 - [Each restart of a whole site counted as a failed move](bug-restart-counts-as-failed-move.md)
 - [A node that restarted during a change of `peer_port` reached nobody](bug-restart-during-port-change.md)
 - [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
+- [A restored origin waits for a host and a witness that have left the city (open)](bug-restore-forgets-removed-sites.md)
 - [A restored origin did not know the site that ran its task](bug-restore-with-old-directory.md)
 - [A restored host repeats the report of an old loss (partly open)](bug-restored-host-repeats-loss.md)
 - [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
@@ -244,6 +257,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A slow cancel looked like a duplicate](bug-slow-cancel-raises-duplicate-alert.md)
 - [With one slow disk, a restarted site never elected a leader](bug-slow-disk-blocks-recovery.md)
 - [One stalled or slow disk stopped checkpoints, moves and restarts](bug-slow-disk-stops-checkpoints.md)
+- [A slow link forced an update's cutover](bug-slow-link-forces-update.md)
 - [Open: a slow restart of a whole site makes its holds overdue](bug-slow-restart-holds.md)
 - [A failover within a slow site stopped healthy guests](bug-slow-site-failover-stops-guests.md)
 - [A restart kept an ended task's id in use](bug-snapshot-extends-retention.md)
@@ -253,9 +267,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The origin's checkpoint fell behind after a link cut, during its outage, and on a thin uplink](bug-stale-origin-copy.md)
 - [A model server's `start` had the secret of its `prepare`](bug-stale-secret-at-start.md)
 - [A follower's stalled sync blocked its whole node](bug-stalled-follower-blocks-its-node.md)
+- [A task that had just started was prepared again, and took another task's slot](bug-started-task-prepared-again.md)
 - [A large state went to a witness that could not deliver it](bug-state-at-wrong-witness.md)
 - [States that are lost at a limit](bug-states-past-limits.md)
 - [`city status --wait` listed a dead machine as ready](bug-status-wait-stale-machine.md)
+- [An offload completed an endless task that reads a pipe](bug-stop-completes-pipe-reader.md)
 - [A virtual machine whose clocks stopped ran on beside the new execution](bug-stopped-clock.md)
 - [A voter synced on its event loop, and a stalled node did not exit](bug-syncs-on-the-event-loop.md)
 - [A task was simulated after a failover, and reported `completed`](bug-task-simulated-after-failover.md)
@@ -265,6 +281,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A TLS client's close made its expired request look new](bug-tls-close-renews-request.md)
 - [An added site broke a rotation of tokens](bug-token-rotation-with-added-site.md)
 - [A voter with a slow disk counted as fault tolerance](bug-tolerance-counts-slow-disk.md)
+- [A server's unchanged answer at a lease's end was lost without an error](bug-unchanged-answer-not-final.md)
 - [Nothing limited unauthenticated TLS handshakes](bug-unlimited-handshakes.md)
 - [A site that started on rolled-back or empty disks ran tasks twice](bug-unmarked-rollback.md)
 - [A restarted origin refused its first requests beside a healthy site](bug-unmeasured-candidates.md)
@@ -282,3 +299,4 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [The checkers excused more than release 0.4.0's](bug-wide-completion-exceptions.md)
 - [A final state was lost with the one witness that had it](bug-witness-holds-only-final-state.md)
 - [The upgrade of a witness stops the tasks of an origin that is down (open)](bug-witness-upgrade-ends-leases.md)
+- [A working task was stopped before its winner was prepared](bug-working-task-moves-unprepared.md)
