@@ -35,4 +35,4 @@ Dropping a winner on a draining machine was the other option for the third case.
 ## Cost
 
 If the source's machine is really dead, the cutover begins after its lease has ended and not before. That adds a tick and a round trip, in which the host may restart the task on another machine.
-A task that is still loading after a forced cutover is prepared for an update or an automatic move. With a host or an origin of release 0.4.0, moves between sites behave as before.
+A task that is still loading after a forced cutover is prepared for an update or an automatic move. An origin of release 0.4.0 behaves as before, and a host of that release does not report `may_serve`.

@@ -133,7 +133,7 @@ final class Http2Session extends Http2EventAdapter {
                 && getUptimeMs() < MAX_COUNTER_VALUE;
     }
 
-    /** Creates the request once a stream is free. Cancelling {@code response} closes a connection that is silent. */
+    /** Creates the request once a stream is free. Cancelling {@code response} closes a lagging connection. */
     void sendRequest(Supplier<@Nullable Request> requestFactory, Promise<Response> response) {
         Exchange exchange = new Exchange(requestFactory, response);
         waitingExchanges.add(exchange);
