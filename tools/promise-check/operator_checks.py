@@ -23,9 +23,25 @@ class OperatorChecker:
         status, answer, _ = node.send_request(method, path, body, headers)
         return answer if status else {}
 
-    def place_remotely(self, task):
+    def offload_new_task(self, task):
         self.call_origin("POST", "/v1/tasks", TASK | {"id": task, "latency_limit_ms": 120}, {"Idempotency-Key": task})
         return self.call_origin("POST", f"/v1/tasks/{task}/offload", None, {"Idempotency-Key": f"offload-{task}"})
+
+    def wait_for_start(self, task, answer):
+        """Returns the site and token of the execution that `answer` announces. An answer before the start has no token."""
+        if answer["started"]:
+            return answer
+        view = {}
+
+        def has_started():
+            view.update(self.call_origin("GET", f"/v1/tasks/{task}"))
+            return (view.get("state"), view.get("site")) == ("running", answer["site"])
+
+        self.require(wait_until(has_started, TIMEOUT_S), "operator.prepared_move", answer, view)
+        return view
+
+    def place_remotely(self, task):
+        return self.wait_for_start(task, self.offload_new_task(task))
 
     def expect_restart(self, rule, task, previous, excluded_site=None):
         """Requires task to run with a higher token than in the answer `previous`, and records how long that took."""
@@ -120,10 +136,12 @@ def check_operations(findings, directory):
     (directory / "city.json").write_text(json.dumps(generate_city(random.Random(1), 3)))
     arguments = directory / "city.json", directory / "cluster", "all"
     with start_cluster(*arguments) as cluster:
-        placed = OperatorChecker(findings, cluster).place_remotely("durable")
+        checker = OperatorChecker(findings, cluster)
+        answer = checker.offload_new_task("durable")
+        placed = checker.wait_for_start("durable", answer)
     with start_cluster(*arguments) as cluster:
         checker = OperatorChecker(findings, cluster)
-        findings.require(checker.place_remotely("durable") == placed, "api.idempotency", placed)
+        findings.require(checker.offload_new_task("durable") == answer, "api.idempotency", answer)
         checker.expect_restart("operator.city_restart", "durable", placed)
         checker.check_slow_link()
         checker.check_failed_write()
