@@ -7,7 +7,7 @@ A second `site remove` of the host started them, but no document named that step
 
 **Cause.** A witness that the directory lacks counts as gone only with the operator's removal, which the restore has lost.
 
-**What was tried.** I let a restored origin count such a witness without the removal. The tasks restarted. But with files that were older than both sites, a task then ran twice,
+**What was tried.** A restored origin counted such a witness without the removal. The tasks restarted. But with files that were older than both sites, a task then ran twice,
 since the witness went on renewing its host's lease (`OutdatedDirectoryTest.restoredOriginWaitsForAHostAndWitnessThatOnlyItsLedgerNames`).
 The origin has the same disks and files in both runs, and hears neither site, so it must act alike. Another site's matching directory would not settle it: that can be as old.
 
