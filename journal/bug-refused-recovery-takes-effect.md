@@ -7,8 +7,8 @@ and an acknowledged task was lost when the other voters returned.
 
 **Cause.** The timeout of 5 s had the same result as "the site has a quorum". So did a quorum that returned after the order had been sent.
 
-**Fix.** Both now get 503, and exit code 4. The client then tries the next node, whose 409 no longer replaces the first node's explanation.
+**Fix.** Both now get 503, and exit code 4. That answer ends the client's call. The first version tried the next node, as after any 503. Another model noticed that two survivors that are cut off from each other could then each found a group.
 
-**Test.** `VoterRestartTest.forcedRecoveryThatTakesEffectAfterItsTimeoutIsNotReportedAsRefused`, `ApiRoutesTest.reportsRecoveryResult` and `SiteClientTest.refusedRecoveryDoesNotHideAnEarlierUnknownOutcome`.
+**Test.** `VoterRestartTest.forcedRecoveryThatTakesEffectAfterItsTimeoutIsNotReportedAsRefused`, `ApiRoutesTest.reportsRecoveryResult` and `SiteClientTest.recoveryThatMayStillTakeEffectIsNotRepeatedAtAnotherNode`.
 
-**Cost.** A recovery that times out is repeated at each reachable node, so the command can take 30 s to fail instead of 5.
+**Cost.** None is known. A connection that closes without an answer still leads to the next node.

@@ -162,11 +162,12 @@ final class CallExecution<T> implements RetryLoop.Environment {
         }
         Problem problem = parseBody(response, Problem.class);
         if (response.status() >= 500 || !recordRejection(problem)) {
-            // A later rejection does not explain why the outcome is unknown.
-            if (serverProblem == null || response.status() >= 500) {
-                serverProblem = problem;
-            }
+            serverProblem = problem;
             recordFailure(nodeIndex, problem.detail());
+            if (call.policy() == RetryPolicy.SEQUENTIAL && problem.type().equals(ProblemType.UNAVAILABLE.getUri())) {
+                // The operation may still be running at that node.
+                finish();
+            }
         } else {
             result.completeExceptionally(new ApiException(problem));
         }

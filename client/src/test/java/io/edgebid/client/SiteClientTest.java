@@ -22,6 +22,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -244,12 +245,13 @@ class SiteClientTest {
     }
 
     @Test
-    void refusedRecoveryDoesNotHideAnEarlierUnknownOutcome() throws Exception {
+    void recoveryThatMayStillTakeEffectIsNotRepeatedAtAnotherNode() throws Exception {
         var answer = client.recoverSite();
         first.answerRequest(ProblemType.UNAVAILABLE.createProblem("it may still take effect"));
-        second.answerRequest(ProblemType.RECOVERY_REFUSED.createProblem("the site has a leader"));
 
-        assertThatThrownBy(answer::join)
+        // A repetition would get no response from the second node, and so keep the call open.
+        assertThatThrownBy(() -> answer.get(5, TimeUnit.SECONDS))
+                .isInstanceOf(ExecutionException.class)
                 .cause()
                 .isInstanceOfSatisfying(
                         ApiException.class,
