@@ -198,9 +198,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new leader restarted a pending task just before its state arrived](bug-new-leader-restarts-before-state.md)
 - [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
 - [Steady submissions raised the alert for tasks that run nowhere](bug-open-requests-count-as-pending.md)
+- [The black-box check of operations assumed that an offload starts at once](bug-operator-check-assumes-a-start.md)
 - [A leader with an old directory took an added machine for stopped](bug-outdated-leader-retires-machine.md)
 - [A task stayed pending although the version that it had run had room](bug-owed-update-keeps-old-version-down.md)
 - [An acknowledged update never got its turn](bug-owed-update-never-started.md)
+- [A follower that had been paused kept a hold past 3 s (open)](bug-paused-follower-extends-holds.md)
 - [Unplaceable tasks starved recoveries and drains](bug-pending-tasks-starve-moves.md)
 - [A `PUT` that named the task's own site lost a state over 1 MiB](bug-pinned-update-moves-oversized-state.md)
 - [A pipeline dropped a late final checkpoint](bug-pipeline-drops-final-checkpoint.md)
