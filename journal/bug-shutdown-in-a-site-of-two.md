@@ -22,3 +22,15 @@ Found by a model that tested that fix from outside. In a site of three, one node
 **Test.** `QuorumShutdownTest`. Its `taskMovesToAMachineThatKeepsALease` checks for false positives.
 
 **Cost.** The same wait as in a site of two, also while a live voter's heartbeat is over 150 ms late during another's shutdown. A second SIGTERM that comes after the tasks have moved is the open case above.
+
+## Guests in a site of five or more
+
+Found by another model that tested this fix. Two voters got SIGTERM, and their guests moved to standbys, which killed them 2 s later. The origin restarted them from a state older than their planned stop, without an error.
+
+**Cause.** The rule allowed the move because three machines stayed, but fallback leases cover no guest.
+
+**Fix.** A guest gets no other machine of its site while a shutdown ends the quorum.
+
+**Test.** `QuorumShutdownTest.guestKeepsItsFinalStateWhenTwoVotersOfFiveNodesShutDown`.
+
+**Cost.** Such a guest needs room at another site. Guests that already ran on the other machines still end with the quorum.

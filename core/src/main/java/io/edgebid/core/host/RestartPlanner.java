@@ -129,6 +129,8 @@ final class RestartPlanner {
         TaskSpec spec = reservation.getSpec();
         ResourcesByMachine claimed = claims.sumClaims(
                 spec.getPriority(), drained ? MoveCause.MOVE_CAUSE_DRAIN : MoveCause.MOVE_CAUSE_RECOVERY);
+        // Fallback leases cover only the site's own tasks.
+        boolean keepsLease = context.isLocal(reservation.getOrigin()) || !workers.isShutdownEndingQuorum();
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()
@@ -138,7 +140,8 @@ final class RestartPlanner {
                         .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)
                         .setFailures(reservation.getFailures()),
-                isEligible.and(machine -> machine != reservation.getMachine()
+                isEligible.and(machine -> keepsLease
+                        && machine != reservation.getMachine()
                         && fitsSiteTotal(reservation, machine)
                         && (claimed.getOnMachine(machine).isZero()
                                 || selector.fitsBesideClaims(machine, spec, claimed))));

@@ -423,10 +423,13 @@ public final class WorkerLeases {
 
     /** Returns whether the nodes that shut down leave neither a quorum nor fallback leases, so that every task is killed. */
     private boolean isShutdownEndingAllLeases() {
+        return isShutdownEndingQuorum() && countStayingNodes(sessionsByNode.keySet()) < Committees.MIN_GRANTING_COUNT;
+    }
+
+    /** Returns whether the nodes that shut down leave no quorum, so that every guest is killed. */
+    public boolean isShutdownEndingQuorum() {
         List<Integer> voters = quorum.getVoters();
-        return countStayingNodes(voters) <= voters.size() / 2
-                && isAnyLeaving()
-                && countStayingNodes(sessionsByNode.keySet()) < Committees.MIN_GRANTING_COUNT;
+        return countStayingNodes(voters) <= voters.size() / 2 && isAnyLeaving();
     }
 
     private int countStayingNodes(Collection<Integer> nodes) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
 class OwedUpdateTest extends AbstractUpdateTest {
@@ -101,6 +102,27 @@ class OwedUpdateTest extends AbstractUpdateTest {
         restartSite(HOST);
         city.advanceMillis(15_000);
         assertUpdated();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: an owed update without a winner is answered with the old version's placement",
+            withExceptions = AssertionError.class)
+    void repeatedUpdateNamesNoSiteThatCannotRunIt() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 3, NO_CACHE)));
+        submitToHost(ORIGIN, createTask(TASK), HOST);
+        awaitReady(TASK);
+        putTask(newVersion.setAcceleratorSlots(2));
+        city.listNodes(HOST).forEach(SimulatedNode::kill);
+        city.advanceMillis(6000);
+
+        Answer answer = putTask(newVersion);
+        restartSite(HOST);
+        city.advanceMillis(15_000);
+
+        assertThat(answer.getSite()).isNotEqualTo(ORIGIN);
     }
 
     /** The origin has room for either version, but not for both. */

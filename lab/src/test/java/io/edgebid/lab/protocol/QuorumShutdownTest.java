@@ -3,6 +3,8 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
@@ -56,13 +58,39 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertNoStateLost(TASK);
     }
 
-    private void startTaskOnVoter(int nodeCount, int voterIndex) {
+    /** Fallback leases cover no guest. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0", "1, 2"})
+    void guestKeepsItsFinalStateWhenTwoVotersOfFiveNodesShutDown(int voterIndex, int otherVoterIndex) {
         stateSize = 100;
-        startCity(CityFixture.builder().addSite(ORIGIN, nodeCount, 4));
-        voters = city.listNodes(ORIGIN).stream()
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(HOST, 5, 4));
+        voters = listVoters(HOST);
+        int machine = city.listNodes(HOST).indexOf(voters.get(voterIndex));
+        SubmitTask.Builder submission =
+                SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(HOST).setMachine(machine);
+        assertPlaced(
+                sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(submission))
+                        .getAnswer(),
+                HOST);
+        city.advanceMillis(6000);
+
+        voters.get(otherVoterIndex).shutDown();
+        shutDown(voters.get(voterIndex));
+
+        assertTaskContinuesAfterRestart();
+    }
+
+    private List<SimulatedNode> listVoters(String site) {
+        return city.listNodes(site).stream()
                 .filter(node -> node.getStatus().voter())
                 .sorted(Comparator.comparing(node -> !node.getStatus().leader()))
                 .toList();
+    }
+
+    private void startTaskOnVoter(int nodeCount, int voterIndex) {
+        stateSize = 100;
+        startCity(CityFixture.builder().addSite(ORIGIN, nodeCount, 4));
+        voters = listVoters(ORIGIN);
         int machine = city.listNodes(ORIGIN).indexOf(voters.get(voterIndex));
         assertPlaced(city.submitPinnedTask(ORIGIN, createTask(TASK), machine), ORIGIN);
         city.advanceMillis(6000);
