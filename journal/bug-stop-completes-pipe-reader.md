@@ -10,4 +10,4 @@
 
 **Tests.** `ProcessStopTest.stopThatEndsTheInputOfATaskDoesNotCompleteIt` fails without the fix, for both kinds of pipe. `completionCountsBeforeAStopAndDuringOneWithoutAFilter` checks for false positives.
 
-**Cost.** A pipeline's task that really completes during its stop runs again from its last checkpoint.
+**Cost.** A pipeline's task that really completes during its stop runs again from its last checkpoint (`completionOfAPipelineCountsDuringItsStop`, expected to fail).

@@ -116,6 +116,19 @@ class ProcessStopTest {
 
     @Test
     @ExpectedToFail(
+            value = "Known issue: a stop cannot tell `task | tee` from `producer | task`",
+            withExceptions = AssertionError.class)
+    void completionOfAPipelineCountsDuringItsStop() throws Exception {
+        String task = "(trap 'echo edgebid:completed; exit' TERM; echo edgebid:ready; sleep 600 > /dev/null & wait)";
+
+        try (ProcessWorker worker = startWorker(Map.of(), Map.of("pipeline", task + " | cat"))) {
+            assertThat(stopTask(worker.startTask("pipeline")).getPhase())
+                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "Known issue: only a named pipe that is a standard output or error makes its reader a filter",
             withExceptions = AssertionError.class)
     void namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint() throws Exception {
