@@ -74,9 +74,10 @@ final class LeaderNotifier {
         }
     }
 
-    /** Returns whether a node that shuts down still needs the voters, for its own tasks or for their origins. */
+    /** Returns whether a node that shuts down still needs the voters, for the tasks that must stop or for their origins. */
     private boolean isQuorumNeeded() {
-        boolean stopping = components.workers.isAnyStopping();
+        boolean stopping = components.workers.isAnyStopping()
+                || !components.workers.listExecutionsEndingWithQuorum().isEmpty();
         if (stopping || !components.workers.isAnyLeaving()) {
             handoverStartNanos = context.getNowNanos();
             return stopping;

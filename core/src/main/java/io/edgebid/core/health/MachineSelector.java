@@ -48,8 +48,11 @@ public final class MachineSelector {
     public Admission selectMachine(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
-        IntPredicate fits = machine ->
-                isEligible.test(machine) && workers.canStart(machine, spec) && devices.fitsMachine(machine, spec);
+        boolean keepsLease = !workers.isLeaseLossImminent(origin);
+        IntPredicate fits = machine -> keepsLease
+                && isEligible.test(machine)
+                && workers.canStart(machine, spec)
+                && devices.fitsMachine(machine, spec);
         IntPredicate canStart = machine -> fits.test(machine) && hasPorts(machine, spec);
         Admission any = admitBest(origin, terms, canStart);
         if (any instanceof Admission.Declined(DeclineReason reason)) {

@@ -264,6 +264,7 @@ public final class ExecutionSupervisor {
     public void tick() {
         workers.tick();
         recoverLapsedMachines();
+        scheduleStopsBeforeQuorumLoss();
         preparations.tick();
         relocator.tick();
         idleReservations.tick();
@@ -414,6 +415,8 @@ public final class ExecutionSupervisor {
             commands.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
         } else if (isStopping(reservation)) {
             commands.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
+        } else if (workers.isLeaseLossImminent(reservation.getOrigin())) {
+            commands.stopExecution(reservation, StopReason.STOP_REASON_SHUTDOWN);
         } else if (executions.findProgress(reservation) != null) {
             return;
         } else if (RestartPlanner.hasObsoleteEpoch(context, reservation)) {
@@ -427,6 +430,17 @@ public final class ExecutionSupervisor {
             commands.startExecution(assignments.createStart(reservation));
         }
         scheduleRetry(reservation);
+    }
+
+    /** The end of a lease would kill these executions without their final states. */
+    private void scheduleStopsBeforeQuorumLoss() {
+        for (Reservation reservation : workers.listExecutionsEndingWithQuorum()) {
+            if (workers.isLeaseLossImminent(reservation.getOrigin())
+                    && retryDueNanos.putIfAbsent(reservation.getHoldId(), context.getNowNanos()) == null) {
+                reportStatus(reservation);
+                context.endTransaction();
+            }
+        }
     }
 
     private void recoverLapsedMachines() {

@@ -77,6 +77,8 @@ final class RestartPlanner {
                 || workers.isDead(reservation.getMachine())
                 // Its lease lasts until its slowest task has stopped.
                 || workers.isLeaving(reservation.getMachine())
+                // The site's own tasks wait here instead, since they may get no lease elsewhere while it is down.
+                || (!context.isLocal(reservation.getOrigin()) && workers.isLeaseLossImminent(reservation.getOrigin()))
                 || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
             reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
         } else if (workers.isAvailable(reservation.getMachine())
@@ -129,8 +131,7 @@ final class RestartPlanner {
         TaskSpec spec = reservation.getSpec();
         ResourcesByMachine claimed = claims.sumClaims(
                 spec.getPriority(), drained ? MoveCause.MOVE_CAUSE_DRAIN : MoveCause.MOVE_CAUSE_RECOVERY);
-        // Fallback leases cover only the site's own tasks.
-        boolean keepsLease = context.isLocal(reservation.getOrigin()) || !workers.isShutdownEndingQuorum();
+        boolean keepsLease = !workers.isShutdownEndingLeases(reservation.getOrigin());
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()

@@ -187,7 +187,8 @@ final class StatusReporter {
         status.setMayServe(status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY
                 && executions.mayServe(reservation)
                 && !executions.isSuspending(reservation)
-                && !workers.isShuttingDown(reservation.getMachine()));
+                && !workers.isShuttingDown(reservation.getMachine())
+                && !workers.isLeaseLossImminent(reservation.getOrigin()));
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             status.setEpochObsolete(RestartPlanner.hasObsoleteEpoch(context, reservation));
         }
@@ -227,6 +228,9 @@ final class StatusReporter {
         }
         if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
             return NotReadyReasons.MOVING;
+        }
+        if (workers.isLeaseLossImminent(reservation.getOrigin())) {
+            return "a shutdown is ending the quorum of site %s".formatted(context.getSiteId());
         }
         if (started || executions.isInherited(reservation)) {
             return "";

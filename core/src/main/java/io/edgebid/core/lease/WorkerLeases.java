@@ -48,6 +48,13 @@ public final class WorkerLeases {
     private final WorkerCommands commands;
     private List<WorkerSession> describedSessions = List.of();
     private ModelSupport modelSupport = ModelSupport.getDefaultInstance();
+    /** The latest tick at which no shutdown was ending the quorum. */
+    private long quorumStayingNanos = Timing.NEVER;
+
+    /** The same for the quorum and the fallback leases together. */
+    private long leasesStayingNanos = Timing.NEVER;
+
+    private boolean voterExiting;
 
     public WorkerLeases(LeaderContext context, Quorum quorum, SiteLeaseHolder siteLeases) {
         this.context = context;
@@ -130,6 +137,17 @@ public final class WorkerLeases {
             }
         }
         committees.tick();
+        if (!isShutdownEndingQuorum()) {
+            quorumStayingNanos = context.getNowNanos();
+        }
+        if (!isShutdownEndingAllLeases()) {
+            leasesStayingNanos = context.getNowNanos();
+        }
+        voterExiting = isAnyLeaving()
+                && listEvacuatingNodes().isEmpty()
+                && quorum.getVoters().stream()
+                        .anyMatch(node -> isReporting(node)
+                                && requireNonNull(sessionsByNode.get(node)).isLeaving());
     }
 
     /** What a worker's copy lacks of a renewal is missing in a failover, so it does not wait for the next heartbeat. */
@@ -427,19 +445,49 @@ public final class WorkerLeases {
     }
 
     /** Returns whether the nodes that shut down leave no quorum, so that every guest is killed. */
-    public boolean isShutdownEndingQuorum() {
+    private boolean isShutdownEndingQuorum() {
         List<Integer> voters = quorum.getVoters();
         return countStayingNodes(voters) <= voters.size() / 2 && isAnyLeaving();
+    }
+
+    /** Returns whether the tasks of {@code origin} must stop on every machine, since voters are about to exit and end their leases. */
+    public boolean isLeaseLossImminent(String origin) {
+        // A late heartbeat, or a new leader's lack of reports, must stop no task.
+        return voterExiting
+                && context.getObservedAge(context.isLocal(origin) ? leasesStayingNanos : quorumStayingNanos)
+                        > REPORT_TIMEOUT
+                && isShutdownEndingLeases(origin);
+    }
+
+    /** Lists the executions of the remaining nodes that the exit of those that shut down would kill. */
+    public List<Reservation> listExecutionsEndingWithQuorum() {
+        return isShutdownEndingQuorum()
+                ? context.getLedger()
+                        .getReservations()
+                        .streamHosted(machine ->
+                                machine < sessionsByMachine.size() && isStaying(sessionsByMachine.get(machine).node))
+                        .filter(reservation ->
+                                reservation.getExecutionId() != 0 && isShutdownEndingLeases(reservation.getOrigin()))
+                        .toList()
+                : List.of();
+    }
+
+    /** Fallback leases cover only the site's own tasks. */
+    public boolean isShutdownEndingLeases(String origin) {
+        return context.isLocal(origin) ? isShutdownEndingAllLeases() : isShutdownEndingQuorum();
     }
 
     private int countStayingNodes(Collection<Integer> nodes) {
         int stayingCount = 0;
         for (int node : nodes) {
-            WorkerSession session = sessionsByNode.get(node);
-            stayingCount +=
-                    session != null && !session.isLeaving() && !session.disconnected && isReporting(node) ? 1 : 0;
+            stayingCount += isStaying(node) ? 1 : 0;
         }
         return stayingCount;
+    }
+
+    private boolean isStaying(int node) {
+        WorkerSession session = sessionsByNode.get(node);
+        return session != null && !session.isLeaving() && !session.disconnected && isReporting(node);
     }
 
     private boolean isResponsive(WorkerSession session) {

@@ -3,23 +3,29 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A shutdown that ends a site's quorum moves no task to a machine whose lease ends with that quorum. */
+/** A shutdown that ends a site's quorum leaves no task on a machine whose lease ends with that quorum. */
 class QuorumShutdownTest extends AbstractCheckpointTest {
     /** The leader is the first. */
     private List<SimulatedNode> voters = List.of();
+
+    private long stopNanos;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -63,7 +69,109 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
     @CsvSource({"0, 1", "1, 0", "1, 2"})
     void guestKeepsItsFinalStateWhenTwoVotersOfFiveNodesShutDown(int voterIndex, int otherVoterIndex) {
         stateSize = 100;
-        startCity(CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(HOST, 5, 4));
+        startGuestOnVoter(5, voterIndex, 4);
+
+        voters.get(otherVoterIndex).shutDown();
+        shutDown(voters.get(voterIndex));
+
+        assertTaskContinuesAfterRestart();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, 1, 2", "3, 1, 0, 2", "3, 2, 1, 0", "4, 0, 1, 2", "4, 1, 0, 2"})
+    void taskOfTheRemainingVoterKeepsItsFinalState(int nodeCount, int voterIndex, int firstIndex, int secondIndex) {
+        stopNanos = Timing.fromMillis(8000);
+        startTaskOnVoter(nodeCount, voterIndex);
+        stateSize = Checkpoints.MAX_STATE_BYTES;
+
+        voters.get(firstIndex).shutDown();
+        voters.get(secondIndex).shutDown();
+        city.advanceMillis(3000);
+
+        assertThat(city.getTask(ORIGIN, TASK).getReady()).isFalse();
+        city.runUntil(() -> !voters.get(secondIndex).isAlive(), 10_000);
+        assertTaskContinuesAfterRestart();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void taskOfTheRemainingVoterKeepsItsFinalStateBesideADeadVoter(int voterIndex) {
+        startTaskOnVoter(3, voterIndex);
+        voters.getLast().cutPower();
+        city.advanceMillis(4000);
+
+        shutDown(voters.get(1 - voterIndex));
+
+        assertTaskContinuesAfterRestart();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, 100", "3, 1, 1048576", "5, 0, 1048576", "5, 1, 100"})
+    void guestOfTheRemainingVoterContinuesAtItsOrigin(int nodeCount, int voterIndex, int stateBytes) {
+        stateSize = stateBytes;
+        startGuestOnVoter(nodeCount, voterIndex, 4);
+
+        voters.getLast().shutDown();
+        shutDown(voters.get(1 - voterIndex));
+        city.advanceMillis(2000);
+
+        assertExecutionSites(TASK, HOST, ORIGIN);
+        assertTaskContinuesAfterRestart();
+    }
+
+    /** A restart at the host would delay the shutdown, or be killed after it. */
+    @Test
+    void guestWithoutRoomElsewhereWaitsForTheQuorum() {
+        stateSize = 100;
+        startGuestOnVoter(5, 0, 1);
+        assertPlaced(city.submitTask(ORIGIN, createTask("first")), ORIGIN);
+        assertPlaced(city.submitTask(ORIGIN, createTask("second")), ORIGIN);
+        assertPlaced(city.submitTask(ORIGIN, createTask("third")), ORIGIN);
+
+        voters.get(1).shutDown();
+        voters.get(2).shutDown();
+        city.runUntil(() -> !voters.get(1).isAlive() && !voters.get(2).isAlive(), 4000);
+        city.advanceMillis(8000);
+        assertExecutionSites(TASK, HOST);
+        voters.subList(1, 3).forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(15_000);
+
+        assertExecutionSites(TASK, HOST, HOST);
+        assertNoStateLost(TASK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0, 0", "3, 0, 1, 1", "4, 1, 0, 0", "5, 0, 1, 2", "5, 2, 0, 1"})
+    void taskThatKeepsALeaseIsNotStopped(int nodeCount, int voterIndex, int firstVoterIndex, int lastVoterIndex) {
+        startTaskOnVoter(nodeCount, voterIndex);
+
+        voters.subList(firstVoterIndex, lastVoterIndex + 1).forEach(SimulatedNode::shutDown);
+        city.advanceMillis(10_000);
+
+        assertThat(city.listExecutions(TASK)).hasSize(1);
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    @Test
+    void lateHeartbeatDuringAShutdownStopsNoTask() {
+        startTaskOnVoter(3, 0);
+        FrameCapture reports = city.interceptFrames(sent ->
+                sent.sender().equals(voters.get(1).getId()) && sent.frame().hasWorkerReport());
+        city.advanceMillis(700);
+
+        voters.get(2).shutDown();
+        city.advanceMillis(400);
+        reports.stopCapture();
+        city.advanceMillis(10_000);
+
+        assertThat(voters.get(2).isAlive()).isFalse();
+        assertThat(city.listExecutions(TASK)).hasSize(1);
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    private void startGuestOnVoter(int nodeCount, int voterIndex, int originSlotsPerMachine) {
+        startCity(
+                CityFixture.builder().addSite(ORIGIN, 3, originSlotsPerMachine).addSite(HOST, nodeCount, 4));
         voters = listVoters(HOST);
         int machine = city.listNodes(HOST).indexOf(voters.get(voterIndex));
         SubmitTask.Builder submission =
@@ -73,11 +181,6 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
                         .getAnswer(),
                 HOST);
         city.advanceMillis(6000);
-
-        voters.get(otherVoterIndex).shutDown();
-        shutDown(voters.get(voterIndex));
-
-        assertTaskContinuesAfterRestart();
     }
 
     private List<SimulatedNode> listVoters(String site) {
@@ -91,6 +194,7 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         stateSize = 100;
         startCity(CityFixture.builder().addSite(ORIGIN, nodeCount, 4));
         voters = listVoters(ORIGIN);
+        voters.get(voterIndex).getProcessModel().setStopNanos(stopNanos);
         int machine = city.listNodes(ORIGIN).indexOf(voters.get(voterIndex));
         assertPlaced(city.submitPinnedTask(ORIGIN, createTask(TASK), machine), ORIGIN);
         city.advanceMillis(6000);

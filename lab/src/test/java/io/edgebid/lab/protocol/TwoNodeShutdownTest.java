@@ -8,10 +8,8 @@ import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site of two nodes loses its quorum when either exits. */
 class TwoNodeShutdownTest extends AbstractCheckpointTest {
@@ -28,16 +26,17 @@ class TwoNodeShutdownTest extends AbstractCheckpointTest {
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: the other node runs its tasks until its lease ends, and then kills them",
-            withExceptions = AssertionError.class)
-    void taskOfTheOtherNodeKeepsItsFinalState() {
-        startTaskOnMachine(0);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void taskOfTheOtherNodeKeepsItsFinalState(int node) {
+        startTaskOnMachine(node);
 
-        restartNode(1);
+        restartNode(1 - node);
 
         assertNoLeaseExpiry();
+        assertNoStateLost(TASK);
+        assertExecutionSites(TASK, ORIGIN, ORIGIN);
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
     }
 
     /** A process is killed at the end of its lease, and so reports no final state. */
