@@ -1,4 +1,4 @@
-# SIGTERM in a site of two moved tasks to a machine that then killed them (partly open)
+# SIGTERM in a site of two moved tasks to a machine that then killed them
 
 Found by a model that tested the operator's tools from outside.
 
@@ -8,8 +8,7 @@ While one of two nodes shuts down, neither now takes a task. The tasks move to a
 
 The cost: for the length of that shutdown, the other node neither takes nor restarts a task.
 
-The tasks that already ran on the other node still end with its lease, as in any loss of a quorum, and so do moved ones if no witness renews their lease. Stopping them in order needs an evacuation of a node that stays up, which was not built.
-`taskOfTheOtherNodeKeepsItsFinalState` is expected to fail. SIGTERM to both nodes stops all tasks in order.
+The tasks that already ran on the other node still ended with its lease, until the last fix below.
 
 ## The same in larger sites
 
@@ -21,7 +20,7 @@ Found by a model that tested that fix from outside. In a site of three, one node
 
 **Test.** `QuorumShutdownTest`. Its `taskMovesToAMachineThatKeepsALease` checks for false positives.
 
-**Cost.** The same wait as in a site of two, also while a live voter's heartbeat is over 150 ms late during another's shutdown. A second SIGTERM that comes after the tasks have moved is the open case above.
+**Cost.** The same wait as in a site of two, also while a live voter's heartbeat is over 150 ms late during another's shutdown.
 
 ## Guests in a site of five or more
 
@@ -33,4 +32,25 @@ Found by another model that tested this fix. Two voters got SIGTERM, and their g
 
 **Test.** `QuorumShutdownTest.guestKeepsItsFinalStateWhenTwoVotersOfFiveNodesShutDown`.
 
-**Cost.** Such a guest needs room at another site. Guests that already ran on the other machines still end with the quorum.
+**Cost.** Such a guest needs room at another site.
+
+## The tasks of the nodes that stay
+
+**Cause.** Nothing stopped them. The voter exited, their leases ended 3 s later, and their workers killed them.
+
+**Fix.** The leader stops each execution whose lease would end with the quorum, and its notices keep the voters up until it has recorded the final states.
+It begins once no node is still moving its tasks, so these stops overlap with the stopping node's own, and fit in its `shutdown_timeout_s`.
+A guest returns to its origin, and the site admits no other. The site's own tasks wait on their machines: moved elsewhere, they would be killed there if no witness renewed their lease.
+
+The stop is an ordinary one, so nothing changes in a format or in the worker. A node that stops its tasks by itself when its lease runs low was rejected: it cannot tell a shutdown from a failover, and 1.5 s is too short for a stop.
+
+The rule above may err for a tick, since it only delays a placement. A stop may not, so its condition must have held for 1.2 s under one leader. A voter that returns meanwhile prevents it.
+
+**Tests.** `TwoNodeShutdownTest.taskOfTheOtherNodeKeepsItsFinalState`, and `QuorumShutdownTest.taskOfTheRemainingVoter...` and `guestOfTheRemainingVoter...` failed before. `taskThatKeepsALeaseIsNotStopped` and `lateHeartbeat...` check for false positives.
+On real processes, with four tasks on the remaining node, none lost work in a site of two, beside a dead voter, or with SIGTERM to two of three. Release 0.4.0 lost the final states of all four in a site of two.
+
+`SavedStateTest.finalStateOfAGuestThatReturnsWithItsWholeHostIsShownAsAnError` had used this bug to make a state late. It now kills the voters instead.
+
+**Cost.** Such a shutdown took 1.8 to 1.9 s in those runs, and lasts as long as the slowest stop. The tasks stop also if the voter would have been back before their leases ended.
+
+**Limits.** A quorum that a crash ends, also during a shutdown, gives no time for a stop. The origin's tasks at other sites depend on its witnesses, as in any outage.

@@ -120,7 +120,7 @@ class SavedStateTest extends AbstractCheckpointTest {
     @Test
     void finalStateOfAGuestThatReturnsWithItsWholeHostIsShownAsAnError() {
         startGuestOnLastNode(/* originSlots= */ 1);
-        awaitNextExecution(() -> city.listNodes(HOST).forEach(this::shutDown), 30_000);
+        awaitNextExecution(() -> stopHost(/* votersCrash= */ true), 30_000);
 
         restartSite(HOST);
         city.advanceMillis(5000);
@@ -129,9 +129,22 @@ class SavedStateTest extends AbstractCheckpointTest {
     }
 
     @Test
-    void pendingGuestContinuesWithoutAnErrorWhenItsWholeHostReturns() {
+    void guestOfAHostThatStopsInTurnContinuesFromItsFinalState() {
+        startGuestOnLastNode(/* originSlots= */ 1);
+        awaitNextExecution(() -> stopHost(/* votersCrash= */ false), 30_000);
+
+        restartSite(HOST);
+        city.advanceMillis(5000);
+
+        assertNoStateLost(TASK);
+        assertThat(hasReportedLoss(TASK)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pendingGuestContinuesWithoutAnErrorWhenItsWholeHostReturns(boolean votersCrash) {
         startGuestOnLastNode(/* originSlots= */ 0);
-        city.listNodes(HOST).forEach(this::shutDown);
+        stopHost(votersCrash);
         city.advanceMillis(10_000);
 
         awaitNextExecution(() -> restartSite(HOST), 30_000);
@@ -228,6 +241,12 @@ class SavedStateTest extends AbstractCheckpointTest {
 
         assertThat(ids).allMatch(id -> states.listExecutions(id).size() == 2);
         ids.forEach(this::assertNoStateLost);
+    }
+
+    private void stopHost(boolean votersCrash) {
+        List<SimulatedNode> nodes = city.listNodes(HOST);
+        nodes.subList(0, WORKER).forEach(votersCrash ? SimulatedNode::kill : this::shutDown);
+        shutDown(nodes.get(WORKER));
     }
 
     private void startGuestOnLastNode(int originSlots) {
