@@ -13,6 +13,8 @@ The descriptor need not be standard input, as in `cat f`. If a filter is its wri
 
 **Cost.** Each stop first reads two links of each of the task's processes. A reader that never gets the end of its input, as in `cat <> f`, gets SIGTERM only after half of `stop_timeout_ms`, so that stop is slower.
 
-**Still open.** A pipe that its writer opens itself, as in `cat f & task | tee f`, does not make its reader a filter. A wider rule would also withhold SIGTERM from more
-tasks that read their frames from a pipe, and this one has already [caused a worse bug](bug-stop-completes-pipe-reader.md), so it was not tried.
-`namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint` is expected to fail.
+**A gap, found by a model that tested the fix from outside.** In `cat f & task | tee f`, the pipe is not its writer's standard output. A named pipe now also counts
+if a filter, or a process with a SIGTERM handler, has it open for writing only. Other writers have no final state, and counting them would make filters of two processes
+that talk through a pair of pipes, so that neither gets SIGTERM. A reader that holds a write end itself is no filter.
+`namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint` fails without this, and `readerOfANamedPipeThatNoStopWouldCloseGetsSigtermAtOnce` checks for false positives.
+A stop now first reads the link of each descriptor of the task's processes.

@@ -44,7 +44,7 @@ final class GracefulStop {
     /** The filters that were spared at half of the timeout, each with the last time at which a process wrote to it. */
     private final Map<ProcessHandle, Long> writerNanosByFilter = new HashMap<>();
 
-    private Map<ProcessHandle, Integer> namedPipeDescriptorsByReader = Map.of();
+    private final Map<ProcessHandle, Integer> namedPipeDescriptorsByReader = new HashMap<>();
 
     /**
      * @param init the first process of the task's PID namespace
@@ -66,7 +66,7 @@ final class GracefulStop {
         sendSignal(init, SIGSTOP);
         // Before any writer exits, since its reader may then still have input.
         List<ProcessHandle> descendants = ChildProcesses.streamDescendants(init).toList();
-        namedPipeDescriptorsByReader = NamedPipes.findReaders(descendants);
+        findNamedPipeReaders(descendants);
         if (descendants.stream().anyMatch(this::isFilter)) {
             onFilterFound.run();
         }
@@ -105,6 +105,21 @@ final class GracefulStop {
             waitForEnd(backoff.computeIntervalNanos());
         }
         return true;
+    }
+
+    /** Each filter that is found may write to a further one. */
+    private void findNamedPipeReaders(List<ProcessHandle> processes) {
+        int readerCount;
+        do {
+            readerCount = namedPipeDescriptorsByReader.size();
+            NamedPipes.findReaders(processes, this::canWriteFinalState)
+                    .forEach(namedPipeDescriptorsByReader::putIfAbsent);
+        } while (namedPipeDescriptorsByReader.size() > readerCount);
+    }
+
+    /** SIGTERM ends any other process at once. */
+    private boolean canWriteFinalState(ProcessHandle process) {
+        return isFilter(process) || containsSigterm(process, HANDLED_SIGNALS);
     }
 
     private void terminateOutermost(List<ProcessHandle> processes) {
@@ -164,7 +179,9 @@ final class GracefulStop {
     }
 
     static Stream<String> streamOutputs(ProcessHandle process) {
-        return Stream.of(readDescriptor(process, 1), readDescriptor(process, 2));
+        return Stream.concat(
+                Stream.of(readDescriptor(process, 1), readDescriptor(process, 2)),
+                NamedPipes.streamWriteOnlyPipes(process));
     }
 
     private String readInput(ProcessHandle process) {

@@ -1,28 +1,36 @@
 package io.edgebid.node.executor;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Finds the processes of a task that read another one's standard output or error through a named pipe. */
+/** Finds the processes of a task that read another one's output through a named pipe. */
 final class NamedPipes {
     private static final int FILE_TYPE_MASK = 0xF000;
     private static final int FIFO_TYPE = 0x1000;
 
     private NamedPipes() {}
 
-    /** Returns the descriptor from which each such process reads. */
-    static Map<ProcessHandle, Integer> findReaders(List<ProcessHandle> processes) {
+    /**
+     * Returns the descriptor from which each such process reads.
+     *
+     * @param hasOtherOutputs whether the pipes that a process has opened count, besides its standard output and error
+     */
+    static Map<ProcessHandle, Integer> findReaders(
+            List<ProcessHandle> processes, Predicate<ProcessHandle> hasOtherOutputs) {
         Set<String> pipes = new HashSet<>();
         for (ProcessHandle process : processes) {
             for (int descriptor : List.of(1, 2)) {
@@ -31,15 +39,16 @@ final class NamedPipes {
                     pipes.add(target);
                 }
             }
+            if (hasOtherOutputs.test(process)) {
+                streamWriteOnlyPipes(process).forEach(pipes::add);
+            }
         }
         if (pipes.isEmpty()) {
             return Map.of();
         }
         Map<ProcessHandle, Integer> descriptorsByReader = new HashMap<>();
         for (ProcessHandle process : processes) {
-            Stream.ofNullable(new File("/proc/" + process.pid(), "fd").list())
-                    .flatMap(Stream::of)
-                    .map(Integer::valueOf)
+            streamDescriptors(process)
                     .filter(descriptor -> pipes.contains(GracefulStop.readDescriptor(process, descriptor))
                             && isInput(process, descriptor))
                     .findFirst()
@@ -48,11 +57,29 @@ final class NamedPipes {
         return descriptorsByReader;
     }
 
-    /** A writable descriptor other than standard input is usually one that every process has inherited. */
+    static Stream<String> streamWriteOnlyPipes(ProcessHandle process) {
+        return streamDescriptors(process)
+                .filter(descriptor ->
+                        GracefulStop.readDescriptor(process, descriptor).startsWith("/")
+                                && lacksPermission(getDescriptorPath(process, descriptor), OWNER_READ)
+                                && isPipe(getDescriptorPath(process, descriptor)))
+                .map(descriptor -> GracefulStop.readDescriptor(process, descriptor));
+    }
+
+    private static Stream<Integer> streamDescriptors(ProcessHandle process) {
+        return Stream.ofNullable(new File("/proc/" + process.pid(), "fd").list())
+                .flatMap(Stream::of)
+                .map(Integer::valueOf);
+    }
+
+    /**
+     * A writable descriptor other than standard input is usually one that every process has inherited. A process that is
+     * its own writer never gets the end of its input.
+     */
     private static boolean isInput(ProcessHandle process, int descriptor) {
-        return descriptor == 0
-                ? GracefulStop.streamOutputs(process).noneMatch(GracefulStop.readDescriptor(process, 0)::equals)
-                : isReadOnly(getDescriptorPath(process, descriptor));
+        return (descriptor == 0 || lacksPermission(getDescriptorPath(process, descriptor), OWNER_WRITE))
+                && GracefulStop.streamOutputs(process)
+                        .noneMatch(GracefulStop.readDescriptor(process, descriptor)::equals);
     }
 
     private static boolean isPipe(Path descriptorPath) {
@@ -65,10 +92,10 @@ final class NamedPipes {
     }
 
     /** The permissions of the link itself are the descriptor's access mode. */
-    private static boolean isReadOnly(Path descriptorPath) {
+    private static boolean lacksPermission(Path descriptorPath, PosixFilePermission permission) {
         try {
             return !Files.getPosixFilePermissions(descriptorPath, NOFOLLOW_LINKS)
-                    .contains(OWNER_WRITE);
+                    .contains(permission);
         } catch (IOException _) {
             return false;
         }

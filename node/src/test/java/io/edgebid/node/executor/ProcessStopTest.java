@@ -128,11 +128,36 @@ class ProcessStopTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: only a named pipe that is a standard output or error makes its reader a filter",
-            withExceptions = AssertionError.class)
     void namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint() throws Exception {
-        assertFinalCheckpoints(Map.of(), Map.of("tee", "mkfifo copy; cat copy & sh task.sh 2 | tee copy > /dev/null"));
+        Files.writeString(directory.resolve("writer.sh"), """
+                exec 3> $1
+                trap 'trap "" TERM; sleep $2; echo edgebid:checkpoint final >&3; exit' TERM
+                echo edgebid:ready >&3
+                sleep 600 3>&- & wait
+                """);
+
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 60_000),
+                Map.of(
+                        "tee", "mkfifo copy; cat copy & sh task.sh 2 | tee copy > /dev/null",
+                        "chain", "mkfifo in out; cat out & tee out < in > /dev/null & sh task.sh 2 > in",
+                        "task", "mkfifo sibling; cat sibling & sh writer.sh sibling 2",
+                        "parent", "mkfifo parent; sh writer.sh parent 2 & exec cat parent"));
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 10_000), Map.of("slow", "mkfifo slow; cat slow & sh writer.sh slow 6"));
+    }
+
+    /** As filters, they would wait for each other or for themselves, for longer than the test waits. */
+    @Test
+    void readerOfANamedPipeThatNoStopWouldCloseGetsSigtermAtOnce() throws Exception {
+        String start = "echo edgebid:checkpoint final; echo edgebid:ready; exec sleep 600";
+
+        assertFinalCheckpoints(
+                Map.of("stop_timeout_ms", 60_000),
+                Map.of(
+                        "cycle", "mkfifo up down; sleep 600 3< up 4> down & exec 3> up 4< down; " + start,
+                        "own-writer",
+                                "mkfifo own; exec 3<> own 4< own 5> own 3>&-; trap exit TERM; (" + start + ") & wait"));
     }
 
     /** A filter would get its signal only after half of the timeout, which is longer than the test waits. */
