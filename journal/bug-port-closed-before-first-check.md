@@ -11,6 +11,7 @@ A one-task command was looked at when it became ready, but only at its assigned 
 server's reports. Both kinds of task now use the periodic check's own search, which includes a reported port.
 
 **Tests.** `ModelServerTest.taskThatClosesItsPortBeforeThePeriodicCheckIsNotReady` and `ProcessHealthTest.reportedPortThatClosesBeforeThePeriodicCheckClearsReady` fail without the fix.
+The first had nine tasks listen for 0.3 s each, which a busy host could miss. It now runs the periodic checks itself, and has no timing.
 
 **Cost.** One more read of the socket table for each task that becomes ready. A port that closes before the node has read the table still counts as one that was never open:
 the kernel keeps no record of it.

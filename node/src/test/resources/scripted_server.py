@@ -5,7 +5,6 @@ import os
 import signal
 import socket
 import sys
-import threading
 import time
 
 tasks = {}
@@ -57,9 +56,6 @@ for line in sys.stdin.buffer:
             sys.exit("cannot serve " + " or ".join(task["parameters"] for task in tasks.values()))
         if behavior == "listen":
             listeners[id] = socket.create_server(("", instruction["port"]))
-        if behavior == "listen-briefly":
-            listener = socket.create_server(("", instruction["port"]))
-            threading.Timer(0.3, listener.close).start()
         if behavior == "closed-port":
             socket.create_server(("", instruction["port"])).close()
         if "report-early" in instruction["parameters"]:

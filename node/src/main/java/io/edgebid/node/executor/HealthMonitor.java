@@ -24,7 +24,16 @@ final class HealthMonitor implements AutoCloseable {
     private final Set<PortHealth> ports = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<PortHealth> newReadyPorts = new LinkedBlockingQueue<>();
     private final OomKills oomKills = new OomKills(Path.of("/proc/vmstat"));
+    private final long checkIntervalNanos;
     private volatile boolean closed;
+
+    HealthMonitor() {
+        this(CHECK_INTERVAL);
+    }
+
+    HealthMonitor(long checkIntervalNanos) {
+        this.checkIntervalNanos = checkIntervalNanos;
+    }
 
     /** {@code listeningPortsConsumer} is called on the monitor's thread after each check. */
     void start(Consumer<BitSet> listeningPortsConsumer) {
@@ -32,10 +41,10 @@ final class HealthMonitor implements AutoCloseable {
             while (!closed) {
                 try {
                     listeningPortsConsumer.accept(checkProcesses());
-                    detectListenersUntil(System.nanoTime() + CHECK_INTERVAL);
+                    detectListenersUntil(System.nanoTime() + checkIntervalNanos);
                 } catch (RuntimeException e) {
                     LOG.warn("cannot check the task processes", e);
-                    LockSupport.parkNanos(CHECK_INTERVAL);
+                    LockSupport.parkNanos(checkIntervalNanos);
                 } catch (InterruptedException e) {
                     throw new IllegalStateException("nothing interrupts this thread", e);
                 }
@@ -87,7 +96,7 @@ final class HealthMonitor implements AutoCloseable {
     }
 
     /** Returns the listening ports. */
-    private BitSet checkProcesses() {
+    BitSet checkProcesses() {
         oomKills.update(System.nanoTime());
         processes.forEach(ProcessHealth::checkProcesses);
         List<PortHealth> checked = List.copyOf(ports);

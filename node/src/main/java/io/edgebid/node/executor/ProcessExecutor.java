@@ -33,7 +33,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     private final TaskFileSystem fileSystem;
     private final ProcessResources resources;
     private final Watchdog watchdog = new Watchdog();
-    private final HealthMonitor monitor = new HealthMonitor();
+    private final HealthMonitor monitor;
     private final PendingReleases releases = new PendingReleases();
     private final ProcessContext context;
     private final ModelServers servers;
@@ -54,6 +54,18 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
             String defaultHost,
             EventLoop loop)
             throws IOException {
+        this(config, configDirectory, privatePaths, defaultHost, loop, new HealthMonitor());
+    }
+
+    ProcessExecutor(
+            ProcessExecutorConfig config,
+            Path configDirectory,
+            List<Path> privatePaths,
+            String defaultHost,
+            EventLoop loop,
+            HealthMonitor monitor)
+            throws IOException {
+        this.monitor = monitor;
         config.checkPlaceholders();
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new IOException("process_executor needs Linux");

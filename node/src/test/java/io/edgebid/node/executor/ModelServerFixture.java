@@ -61,6 +61,10 @@ abstract class ModelServerFixture {
     }
 
     void startWorker(String... serverArguments) throws IOException {
+        startWorker(new HealthMonitor(), serverArguments);
+    }
+
+    void startWorker(HealthMonitor monitor, String... serverArguments) throws IOException {
         // The directory makes the server's command line unique.
         model.putIfAbsent(
                 "command",
@@ -69,7 +73,7 @@ abstract class ModelServerFixture {
         Map<String, ?> single =
                 Map.of("command", ProcessWorker.createShellCommand("touch launched; echo edgebid:ready; sleep 600"));
         config.put("models", Map.of(MODEL, model, "single", single, "other", otherModel));
-        worker = new ProcessWorker(directory, config);
+        worker = new ProcessWorker(directory, config, monitor);
     }
 
     ProcessWorker.Task startTask(String parameters) {

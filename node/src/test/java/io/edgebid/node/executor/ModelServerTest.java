@@ -21,7 +21,7 @@ import io.edgebid.node.config.SecretFiles;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -285,21 +285,29 @@ class ModelServerTest extends ModelServerFixture {
 
     @Test
     void taskThatClosesItsPortBeforeThePeriodicCheckIsNotReady() throws Exception {
-        model.put("server", Map.of("max_tasks", 9, "weights_mib", 0));
-        startWorker();
-        List<ProcessWorker.Task> tasks = new ArrayList<>();
-        for (int index = 0; index < 9; index++) {
-            tasks.add(startTask("listen-briefly"));
-            tasks.getLast().waitForStatus(_ -> listOperations().size() == tasks.size());
-            Thread.sleep(320);
-        }
+        // After its first periodic check, only this test runs them.
+        HealthMonitor monitor = new HealthMonitor(TimeUnit.HOURS.toNanos(1));
+        startWorker(monitor);
+        waitForListenerSearch(monitor);
+        ProcessWorker.Task task = startReadyTask("listen");
+        waitForListenerSearch(monitor);
+        startReadyTask("close-others");
 
-        // They listen in turn for 0.3 s, so the periodic checks find at most four. A stalled host may miss some.
-        worker.waitUntil(() -> tasks.stream()
-                        .map(task -> task.listStatuses().getLast().getNotReadyReason())
-                        .filter(reason -> reason.contains("closed port"))
-                        .count()
-                >= 5);
+        var _ = monitor.checkProcesses();
+        var _ = monitor.checkProcesses();
+
+        assertThat(task.waitUntilNotReady().getNotReadyReason()).contains("closed port");
+    }
+
+    /** Returns once {@code monitor} has searched for the listener of each ready task. It does that in order. */
+    private void waitForListenerSearch(HealthMonitor monitor) throws Exception {
+        try (ServerSocket listener = new ServerSocket(0)) {
+            PortHealth marker = new PortHealth(listener.getLocalPort());
+            marker.startChecking(ProcessHandle.current());
+            monitor.addReadyPort(marker);
+            worker.waitUntil(() -> marker.hasStoppedListening(new BitSet()));
+            monitor.removePort(marker);
+        }
     }
 
     /** The node cannot tell this order from a port that closes between the report and its search for the listener. */

@@ -49,8 +49,12 @@ final class ProcessWorker implements AutoCloseable {
 
     /** {@code config} has the keys of {@code process_executor}. The node's own files are in {@code directory/node}. */
     ProcessWorker(Path directory, Map<String, ?> config) throws IOException {
+        this(directory, config, new HealthMonitor());
+    }
+
+    ProcessWorker(Path directory, Map<String, ?> config, HealthMonitor monitor) throws IOException {
         Path nodeDirectory = Files.createDirectories(directory.resolve("node"));
-        executor = new ProcessExecutor(parseConfig(config), directory, List.of(nodeDirectory), HOST, loop);
+        executor = new ProcessExecutor(parseConfig(config), directory, List.of(nodeDirectory), HOST, loop, monitor);
         ExecutionListener listener = new ExecutionListener() {
             @Override
             public void onModelChanged(ModelStore.Entry entry, long nowNanos) {
