@@ -38,7 +38,7 @@ final class CommandProcess {
     private volatile List<ProcessHandle> wrappers = List.of();
 
     private volatile boolean stopTimedOut;
-    /** A process that gets no SIGTERM may take the end of its input for the end of its task. */
+    /** A process that has had no SIGTERM yet may take the end of its input for the end of its task. */
     private volatile boolean stopEndsInput;
 
     /** No method is called on the event loop. */
@@ -136,7 +136,8 @@ final class CommandProcess {
         Thread reportReader = startThread(() -> output.readLines(wrapper.getInputStream(), report -> {
             health.recordReport();
             if (stopEndsInput && report.name().equals("completed")) {
-                output.logLine("report ignored: completed, after a stop that ends the input of a pipe's reader");
+                output.logLine(
+                        "report ignored: completed, during a stop that may end a process's input before its SIGTERM");
             } else {
                 listener.handleReport(report);
             }

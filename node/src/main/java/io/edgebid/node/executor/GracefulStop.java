@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -59,16 +60,16 @@ final class GracefulStop {
     /**
      * Returns false if a process still runs after {@code timeoutMs}. The caller then kills whatever remains.
      *
-     * @param onFilterFound runs before any SIGTERM if a process will get the end of its input instead
+     * @param onInputAtRisk runs before any SIGTERM if a process may get the end of its input before its own signal
      */
-    boolean stopWithin(int timeoutMs, PollBackoff backoff, Runnable onFilterFound) {
+    boolean stopWithin(int timeoutMs, PollBackoff backoff, Runnable onInputAtRisk) {
         // It would exit with the command, and the kernel would then kill the descendants.
         sendSignal(init, SIGSTOP);
         // Before any writer exits, since its reader may then still have input.
         List<ProcessHandle> descendants = ChildProcesses.streamDescendants(init).toList();
         findNamedPipeReaders(descendants);
-        if (descendants.stream().anyMatch(this::isFilter)) {
-            onFilterFound.run();
+        if (!isOneProcessBehindWrappers(descendants)) {
+            onInputAtRisk.run();
         }
         long startNanos = clock.readNanos();
         long timeoutNanos = MILLISECONDS.toNanos(timeoutMs);
@@ -103,6 +104,22 @@ final class GracefulStop {
             }
             terminateFiltersWithoutWriter(elapsedNanos, timeoutNanos / FILTER_TIMEOUT_DIVISOR);
             waitForEnd(backoff.computeIntervalNanos());
+        }
+        return true;
+    }
+
+    /** A wrapper has one child, and no pipe or socket of its own through which it could feed that child. */
+    private boolean isOneProcessBehindWrappers(List<ProcessHandle> descendants) {
+        List<ProcessHandle> running =
+                descendants.stream().filter(GracefulStop::isRunning).toList();
+        List<String> nodePipes = List.of(readDescriptor(init, 0), readDescriptor(init, 1), readDescriptor(init, 2));
+        // A parent is listed before its children.
+        for (int index = 1; index < running.size(); index++) {
+            ProcessHandle wrapper = running.get(index - 1);
+            if (!running.get(index).parent().equals(Optional.of(wrapper))
+                    || !NamedPipes.streamPipesAndSockets(wrapper).allMatch(nodePipes::contains)) {
+                return false;
+            }
         }
         return true;
     }

@@ -66,6 +66,15 @@ final class NamedPipes {
                 .map(descriptor -> GracefulStop.readDescriptor(process, descriptor));
     }
 
+    /** Includes anonymous pipes. */
+    static Stream<String> streamPipesAndSockets(ProcessHandle process) {
+        return streamDescriptors(process)
+                .filter(descriptor ->
+                        GracefulStop.readDescriptor(process, descriptor).startsWith("socket:")
+                                || isPipe(getDescriptorPath(process, descriptor)))
+                .map(descriptor -> GracefulStop.readDescriptor(process, descriptor));
+    }
+
     private static Stream<Integer> streamDescriptors(ProcessHandle process) {
         return Stream.ofNullable(new File("/proc/" + process.pid(), "fd").list())
                 .flatMap(Stream::of)

@@ -101,6 +101,47 @@ class ProcessStopTest {
         }
     }
 
+    /** The consumer has a handler, but its parent delays its SIGTERM until the producer's has taken effect. */
+    @Test
+    void stopThatEndsAProducerFirstDoesNotCompleteItsConsumer() throws Exception {
+        Prerequisites.requireProgram("python3");
+        Files.writeString(directory.resolve("consumer.sh"), """
+                trap exit TERM
+                read frame; echo edgebid:ready; read frame; echo edgebid:completed
+                """);
+        Files.writeString(directory.resolve("parent.py"), """
+                import signal, socket, subprocess
+                producer_end, consumer_end = socket.socketpair()
+                signal.signal(signal.SIGTERM, lambda *_: producer_end.close())
+                producer_end.sendall(b'frame\\n')
+                subprocess.run(['sh', 'consumer.sh'], stdin=consumer_end)
+                """);
+        String producer = "mkfifo frames; sh -c 'exec 3> frames; echo frame >&3; exec sleep 600'";
+        Map<String, String> scripts = Map.of(
+                "sibling",
+                producer + " & sh -c 'trap : TERM; sh consumer.sh < frames; exit'; exit",
+                "parent",
+                "exec python3 parent.py");
+
+        try (ProcessWorker worker = startWorker(Map.of("stop_timeout_ms", 60_000), scripts)) {
+            assertThat(List.of(stopTask(worker.startTask("sibling")), stopTask(worker.startTask("parent"))))
+                    .map(ExecutionStatus::getPhase)
+                    .containsOnly(ExecutionPhase.EXECUTION_PHASE_STOPPED);
+        }
+    }
+
+    @Test
+    void completionCountsDuringAStopBehindWrapperScripts() throws Exception {
+        Files.writeString(
+                directory.resolve("completing.sh"),
+                "trap 'echo edgebid:completed; exit' TERM; sleep 600 & echo edgebid:ready; wait");
+
+        try (ProcessWorker worker = startWorker(Map.of(), Map.of("wrapped", "sh -c 'sh completing.sh; exit'; exit"))) {
+            assertThat(stopTask(worker.startTask("wrapped")).getPhase())
+                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        }
+    }
+
     @Test
     void completionCountsBeforeAStopAndDuringOneWithoutAFilter() throws Exception {
         Map<String, String> scripts = Map.of(
