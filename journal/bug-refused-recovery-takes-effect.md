@@ -11,4 +11,7 @@ and an acknowledged task was lost when the other voters returned.
 
 **Test.** `VoterRestartTest.forcedRecoveryThatTakesEffectAfterItsTimeoutIsNotReportedAsRefused`, `ApiRoutesTest.reportsRecoveryResult` and `SiteClientTest.recoveryThatMayStillTakeEffectIsNotRepeatedAtAnotherNode`.
 
-**Cost.** None is known. A connection that closes without an answer still leads to the next node.
+**After a lost response.** A model that read the fix noticed that a closed connection, or another 5xx status, still led to the next node. The client now ends the call once it has sent the request
+and has no rejection (`SiteClientTest.recoveryWhoseResponseIsLostIsNeitherRepeatedNorRejected`). A node that refuses the connection is still skipped.
+
+**Cost.** A request on a connection that had already died gets exit code 4, and the operator repeats it.

@@ -34,7 +34,6 @@ final class CallExecution<T> implements RetryLoop.Environment {
                     ProblemType.METHOD_NOT_ALLOWED,
                     ProblemType.REQUEST_TIMEOUT,
                     ProblemType.BODY_TOO_LARGE,
-                    ProblemType.RECOVERY_REFUSED,
                     ProblemType.TOO_MANY_REQUESTS)
             .map(ProblemType::getUri)
             .collect(Collectors.toUnmodifiableSet());
@@ -142,11 +141,19 @@ final class CallExecution<T> implements RetryLoop.Environment {
                 && !(response.cause() instanceof NodeConnections.UnsentRequestException)) {
             recordFailure(nodeIndex, response.cause().getMessage());
         }
+        if (mayBeRunning()) {
+            finish();
+        }
         retryLoop.finishAttempt(nodeIndex, /* repeatable= */ stale);
         // Losing attempts stay open until their response or the deadline, so that their connections can be reused.
         if (result.isDone() && openAttempts.isEmpty()) {
             finish();
         }
+    }
+
+    /** Returns whether an operation that must not run twice has been sent to a node, which has not rejected it. */
+    private boolean mayBeRunning() {
+        return call.policy() == RetryPolicy.SEQUENTIAL && unrejectedCount > 0;
     }
 
     private void acceptResponse(int nodeIndex, Response response) {
@@ -164,10 +171,6 @@ final class CallExecution<T> implements RetryLoop.Environment {
         if (response.status() >= 500 || !recordRejection(problem)) {
             serverProblem = problem;
             recordFailure(nodeIndex, problem.detail());
-            if (call.policy() == RetryPolicy.SEQUENTIAL && problem.type().equals(ProblemType.UNAVAILABLE.getUri())) {
-                // The operation may still be running at that node.
-                finish();
-            }
         } else {
             result.completeExceptionally(new ApiException(problem));
         }
@@ -190,8 +193,10 @@ final class CallExecution<T> implements RetryLoop.Environment {
         if (!result.isDone()) {
             String detail = serverProblem != null
                     ? serverProblem.detail()
-                    : (nodes.size() == 1 ? "the node did not answer (" : "no node of the site answered (") + lastFailure
-                            + ")";
+                    : (nodes.size() == 1 || mayBeRunning()
+                                    ? "the node did not answer ("
+                                    : "no node of the site answered (")
+                            + lastFailure + ")";
             result.completeExceptionally(new ApiException(ProblemType.UNAVAILABLE.createProblem(detail)));
         }
         retryLoop.cancelTimer();

@@ -6,7 +6,7 @@ public enum RetryPolicy {
     FAILOVER(1_980, 300),
     /** For routes that a node serves by itself: each node is tried at most once. */
     EACH_NODE_ONCE(5_000, 4_000),
-    /** For slow operations that must not run twice at once: the next node is tried only after a failure other than {@code unavailable}. */
+    /** For slow operations that must not run twice at once: the next node is tried only if the request was not sent. */
     SEQUENTIAL(30_000, 6_000);
 
     public final long timeoutMs;

@@ -232,16 +232,28 @@ class SiteClientTest {
     }
 
     @Test
-    void refusedRecoveryAfterALostResponseIsNoRejection() throws Exception {
+    void recoveryWhoseResponseIsLostIsNeitherRepeatedNorRejected() throws Exception {
         var answer = client.recoverSite();
         first.takeRequest().close();
-        second.answerRequest(ProblemType.RECOVERY_REFUSED.createProblem("the site has a leader"));
 
-        assertThatThrownBy(answer::join)
+        assertThatThrownBy(() -> answer.get(5, TimeUnit.SECONDS))
+                .isInstanceOf(ExecutionException.class)
                 .cause()
                 .isInstanceOfSatisfying(
                         ApiException.class,
                         failure -> assertThat(failure.getProblem().status()).isEqualTo(503));
+        assertThat(first.countUnreadRequests() + second.countUnreadRequests()).isZero();
+    }
+
+    @Test
+    void recoverySkipsANodeThatRefusesTheConnection() throws Exception {
+        try (Socket notListening = new Socket()) {
+            notListening.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+            var _ = createClient(URI.create("http://127.0.0.1:" + notListening.getLocalPort()), first.getUrl())
+                    .recoverSite();
+
+            assertThat(first.takeRequest().getRequestURI()).hasPath("/v1/site/recover");
+        }
     }
 
     @Test
