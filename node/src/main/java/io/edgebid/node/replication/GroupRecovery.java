@@ -291,7 +291,10 @@ final class GroupRecovery {
     }
 
     private void foundGroup(SequencedSet<Integer> nodes) {
-        List<Integer> voters = nodes.stream().limit(Site.VOTER_COUNT).toList();
+        List<Integer> voters = nodes.stream()
+                .filter(this::canBeFirstVoter)
+                .limit(Site.VOTER_COUNT)
+                .toList();
         LOGGER.info(
                 "{} starts group {} with voters {}",
                 local.getId(),
@@ -305,6 +308,14 @@ final class GroupRecovery {
         }
         local.foundGroup(voters.stream().map(this::getMember).toList());
         searching = false;
+    }
+
+    /** A new history begins with a reconciliation, which a leader of an earlier release might not continue. */
+    private boolean canBeFirstVoter(int node) {
+        return node == local.getId().index()
+                || !isNewHistory(local.getFence().getGroup())
+                || peers.getFormatVersion(peers.getEndpoint(node))
+                        >= local.getReplica().getFormatVersion();
     }
 
     private boolean hasCompetingFence(PeerStatus status) {

@@ -13,7 +13,7 @@ public interface Replica {
     /** Returns the highest format of entries and snapshots that this replica can apply. */
     int getFormatVersion();
 
-    /** Returns the format of the state so far, which a new member must be able to apply. Only called while leading. */
+    /** Returns the format that a new member needs to apply the state so far, and to lead from it. Only called while leading. */
     int getStateFormatVersion();
 
     /**

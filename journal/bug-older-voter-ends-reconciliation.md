@@ -1,0 +1,16 @@
+# A voter of release 0.4.0 ended a reconciliation, and a task ran twice
+
+**Found by** a model that tested the operator's tools from outside, as a suspicion. Another model reproduced it with real processes of both releases.
+
+**Symptom.** A site was restored in the middle of its upgrade, behind a cut. Its upgraded leader waited for the other sites, and paused for 2 s. A voter of release 0.4.0 took over,
+and restarted a task that had moved since the backup. The task ran twice until the cut healed, under a lower token.
+
+**Cause.** The reconciliation follows from the group's history id, which release 0.4.0 ignores. Such a node was a first voter of the new group, and could be added as a learner.
+
+**Fix.** The founder of a new history takes as first voters only nodes with its own format. The others still accept its fence. A leader whose ledger may lack entries adds no learner below format 5.
+Raising the ledger's format instead would have kept the older nodes out until their upgrade, and left a site with two of them without a quorum.
+
+**Test.** `MixedReleaseRepairTest`, for a restore, a restart during it, and a forced recovery.
+
+**Cost.** Such a site can have one voter while it reconciles, as after a forced recovery. It answers no request then. If that voter restarts and hears no older node, it raises the format, and they vote only once upgraded.
+If the newest log is on a node of release 0.4.0, that node founds the group by its own release's rules.
