@@ -329,11 +329,16 @@ public record CityState(
         return state;
     }
 
-    /** An added site joins a rotation that all others have prepared, so that the next stage applies to the whole city. */
+    /** An added site joins a rotation that all others have begun, so that its stages apply to the whole city. */
     private RotatingSecret<SiteTokens> generateTokens() {
         RotatingSecret<SiteTokens> secret = RotatingSecret.of(SiteTokens.generate());
-        boolean prepared = !tokens.isEmpty() && tokens.values().stream().allMatch(other -> other.next() != null);
-        return prepared ? secret.advanceTo(Stage.PREPARE, SiteTokens::generate) : secret;
+        if (tokens.isEmpty() || tokens.values().stream().anyMatch(other -> other.findNextStage() == null)) {
+            return secret;
+        }
+        RotatingSecret<SiteTokens> prepared = secret.advanceTo(Stage.PREPARE, SiteTokens::generate);
+        return tokens.values().stream().allMatch(other -> other.next() == null)
+                ? prepared.advanceTo(Stage.ACTIVATE, SiteTokens::generate)
+                : prepared;
     }
 
     private Credential generateNextAuthority() {

@@ -253,6 +253,18 @@ class CityDirectoryTest {
     }
 
     @Test
+    void tokenActivationIsRepeatableAfterASiteWasAdded() throws IOException {
+        for (Stage stage : List.of(Stage.PREPARE, Stage.ACTIVATE)) {
+            city.replaceState(city.readState(), city.readState().rotateTokens(stage, _ -> true));
+        }
+
+        addSite();
+
+        assertThat(city.readState().rotateTokens(Stage.ACTIVATE, _ -> true)).isEqualTo(city.readState());
+        assertThat(city.readState().listPendingStages()).containsExactly("tokens finish");
+    }
+
+    @Test
     void refusedTokenStageNamesItsSite() throws IOException {
         city.replaceState(city.readState(), city.readState().rotateTokens(Stage.PREPARE, "a"::equals));
 
