@@ -14,6 +14,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.DeviceView;
+import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.GuestPage;
@@ -146,9 +147,20 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                                 .mapToInt(health -> listQuarantinedSlots(health).size())
                                 .sum())
                         .putAllWarmRoom(components.models.listWarmRoom())
-                        .setDrainState(capacity.getDrainState())
+                        .setDrainState(describeDrain(capacity.getDrainState()))
                         .setShedding(components.shedding.isShedding()))
                 .build();
+    }
+
+    /** The ledger keeps the drain of a removed machine, since this leader's directory may be the outdated one. */
+    private DrainState.Builder describeDrain(DrainState state) {
+        List<Machine> machines = context.getSite().machines();
+        return state.toBuilder()
+                .clearMachines()
+                .addAllMachines(state.getMachinesList().stream()
+                        .filter(machine -> machine < machines.size()
+                                && machines.get(machine).isPresent())
+                        .toList());
     }
 
     ClientReply listHolds() {

@@ -6,11 +6,14 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.BlockedTaskView;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainView;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.simulation.CityFixture;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,24 @@ class DrainTest extends AbstractProtocolTest {
         city.sendDrainRequest(ORIGIN, DrainRequest.newBuilder().setMachine(1).setDraining(false));
 
         assertPlaced(city.submitPinnedTask(ORIGIN, createTask("pinned"), 1), ORIGIN);
+    }
+
+    @Test
+    void removedMachineIsNotListedAsDraining() {
+        city = CityFixture.builder().addSite(ORIGIN, 5, 1).startCity();
+        for (int machine : List.of(3, 4)) {
+            city.sendDrainRequest(
+                    ORIGIN, DrainRequest.newBuilder().setMachine(machine).setDraining(true));
+        }
+        city.getNode(ORIGIN, 4).cutPower();
+        Site site = city.getSimulation().getDirectory().getSite(ORIGIN);
+        Directory smaller = new Directory(List.of(new Site(
+                ORIGIN, site.district(), site.uplinkMbps(), site.machines().subList(0, 4))));
+
+        city.listNodes(ORIGIN).stream().limit(4).forEach(node -> node.replaceDirectory(smaller));
+        city.advanceMillis(2000);
+
+        assertThat(city.getSite(ORIGIN).getDrainState().getMachinesList()).containsExactly(3);
     }
 
     @Test
