@@ -28,7 +28,19 @@ their worker's next report, and were dropped if the reconciliation came first.
 The leader now records the nonce in every guest that it knows to be running as it raises the format. It costs no further write, since their next reports would have done so.
 `SecondUpgradeTest` fails without that in three of its five phases of the heartbeat.
 
-## What remains
+## After a long term
 
-A leader also sets a minimum term halfway through the ids of its term, and a restore by release 0.4.0 is then not recognized. The site reconciles needlessly, but keeps its running guests as above.
-Accepting that ledger would weaken the detection of a real rollback, since the old format does not say who set the value (`RollbackDetectorTest.downgradeByARestoreIsNoRollbackAfterALongTerm`, expected to fail).
+A leader also sets a minimum term halfway through the ids of its term, and a restore by release 0.4.0 was then not recognized. Found by a model that reviewed the fix.
+The term itself shows it: only a restore or a reconciliation takes a term past 2^32, so a position below that predates one. `RollbackDetectorTest` has the long term before and after the restore.
+
+That leaves a site whose terms already came from the wall clock before the downgrade. It reconciles needlessly, but keeps its running guests as above
+(`RollbackDetectorTest.downgradeOfASiteThatWasRestoredBeforeIsNoRollbackAfterALongTerm`, expected to fail). Two comparisons were considered and rejected:
+
+- With the minimum term: a long term raises it above its own term, so a real loss in that term would pass (`lossInALongTermAfterSuchARestoreIsARollback`).
+- With the minimum epoch alone: the first restart under this release overwrites it, possibly before the ledger has a format that could keep the old value.
+
+## A loss that was not this bug
+
+A model that tested the fix saw a one-machine site's own tasks lose 3.6 and 6.7 s at the other site in a second upgrade. Its city had two sites and so no witness, and the tasks printed no periodic checkpoint.
+Their lease ended while the origin restarted, before any reconciliation. A plain restart without a change of release lost 3.5 and 6.6 s, and the second upgrade with a third site lost nothing (one run each).
+No reported state was lost. An origin without a witness cannot be told from one that is cut off, so that stop is an inherent limit, which the upgrade steps now name.

@@ -78,6 +78,9 @@ final class RollbackDetector {
         long minimumEpoch = ledger.getTasks().getMinimumEpoch();
         boolean restoredSince =
                 ledger.getMinimumTerm() == 0 && minimumEpoch <= ledger.getTerm() && position.getTerm() < minimumEpoch;
+        // Only a restore or a reconciliation takes the term from the wall clock. Either covers earlier positions.
+        restoredSince |=
+                GroupEpochs.isFromWallClock(ledger.getTerm()) && !GroupEpochs.isFromWallClock(position.getTerm());
         return !restoredSince && ledger.lacksPosition(position);
     }
 

@@ -23,6 +23,9 @@ public final class GroupEpochs {
      */
     private static final int MILLIS_PER_TICK = 10;
 
+    /** The tick count of May 2021, before any release. A recovery every second would take two years to reach it. */
+    private static final long MIN_WALL_CLOCK_TERM = 1L << 32;
+
     private GroupEpochs() {}
 
     /** Returns 0 for a site that has never lost entries. */
@@ -46,6 +49,11 @@ public final class GroupEpochs {
      */
     public static long computeRestartEpoch(long minimumTerm, long unixMillis) {
         return Math.max(0, (minimumTerm + countTicks(unixMillis)) / 2);
+    }
+
+    /** Returns whether {@code term} continues from {@link #countTicks}. Elections alone do not reach such a term. */
+    public static boolean isFromWallClock(long term) {
+        return term >= MIN_WALL_CLOCK_TERM;
     }
 
     /** Returns a number above every term and task epoch that a site can have reached by {@code unixMillis}. */

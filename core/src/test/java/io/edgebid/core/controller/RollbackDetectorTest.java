@@ -50,14 +50,36 @@ class RollbackDetectorTest {
 
     /** A leader sets a minimum term halfway through the ids of its term. */
     @Test
-    @ExpectedToFail(
-            value = "Known issue: any minimum term is taken for that of a reconciliation",
-            withExceptions = AssertionError.class)
     void downgradeByARestoreIsNoRollbackAfterALongTerm() {
         LedgerSnapshot snapshot =
                 RESTORED.toBuilder().setMinimumTerm(RESTORE_TICK + 1).build();
 
         assertThat(detectRollback(snapshot, 201)).isFalse();
+    }
+
+    @Test
+    void downgradeByARestoreIsNoRollbackIfTheBackupHadALongTerm() {
+        assertThat(detectRollback(RESTORED.toBuilder().setMinimumTerm(5).build(), 201))
+                .isFalse();
+    }
+
+    @Test
+    void lossInALongTermAfterSuchARestoreIsARollback() {
+        LedgerSnapshot snapshot =
+                RESTORED.toBuilder().setMinimumTerm(RESTORE_TICK + 3).build();
+
+        assertThat(detectRollback(snapshot, RESTORE_TICK)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a restart erases the time of a restore by release 0.4.0 after a long term",
+            withExceptions = AssertionError.class)
+    void downgradeOfASiteThatWasRestoredBeforeIsNoRollbackAfterALongTerm() {
+        LedgerSnapshot snapshot =
+                RESTORED.toBuilder().setMinimumTerm(RESTORE_TICK + 1).build();
+
+        assertThat(detectRollback(snapshot, RESTORE_TICK - 100_000)).isFalse();
     }
 
     private static boolean detectRollback(LedgerSnapshot snapshot, long reportedTerm) {
