@@ -219,12 +219,19 @@ public final class MoveRequests {
     private void answerUnchanged(TaskRecord task, @Nullable MoveTarget target, OpenRequest request) {
         Move other = moves.findMove(task.getSpec().getId());
         boolean updating = task.getOwedMove().hasSpec();
+        Placement placement = task.getPreparation().getWinner().hasSpec()
+                ? task.getPreparation().getWinner()
+                : task.getPlacement();
+        // An owed update has no site between two winners. The old version's site has recorded no award for it.
+        boolean placed = task.hasPlacement()
+                && Placements.getSpecAt(task, placement).equals(Placements.getDeclaredSpec(task))
+                && (target == null || Placements.isAtTarget(placement, target));
         // An update whose request is still open may yet change the spec, or change it back.
         if ((other != null && other.isUpdate() && other.request != null)
                 || (task.hasPreviousSpec() && task.hasRequest())
                 || (task.getPreparation().getWinner().hasSpec()
                         && task.getPreparation().hasRequest())
-                || !(updating ? task.hasPlacement() : isRunning(task))) {
+                || !(updating ? placed : isRunning(task))) {
             requests.answer(
                     request,
                     Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));
@@ -233,9 +240,6 @@ public final class MoveRequests {
         if (target == null && Placements.isOwedPinnedUpdate(task) && Placements.isOwedNewSpec(task)) {
             origin.unpinUpdate(task);
         }
-        Placement placement = task.getPreparation().getWinner().hasSpec()
-                ? task.getPreparation().getWinner()
-                : task.getPlacement();
         requests.answer(
                 request,
                 ClientReply.newBuilder()

@@ -6,6 +6,7 @@ import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.MoveCause;
@@ -90,7 +91,13 @@ class FailedUpdateTest extends AbstractUpdateTest {
     void recallThatAnUpdateTookOverOutlastsALaterPut(String laterModel) {
         failMoveAndUpdate(() -> city.recallTask(ORIGIN, TASK));
 
-        assertThat(putTask(createTask(TASK).setModel(laterModel)).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        Answer answer = putTask(createTask(TASK).setModel(laterModel));
+        if (laterModel.equals(NEW_MODEL)) {
+            // It repeats the owed update, which has no winner until its next retry.
+            assertRefused(answer, RefusalReason.REFUSAL_REASON_TASK_BUSY);
+        } else {
+            assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+        }
         failPreparations(ORIGIN, Double.POSITIVE_INFINITY);
         city.advanceMillis(70_000);
 
