@@ -16,6 +16,4 @@ In that case it now keeps its own districts, in one of which it has been running
 
 **Cost.** If no site in a common district has room, the task is pending until one has, or until the new version fits. Its old version cannot be drained to another site meanwhile.
 
-**Left.** A repeated `PUT` of an owed update that has no winner is answered `started: false` with the old version's site, where the new one may not fit.
-
-The answer to a repeated `PUT` is shown by `OwedUpdateTest.repeatedUpdateNamesNoSiteThatCannotRunIt`, which is expected to fail. No fix was tried: `refused` would deny an update that is still owed, and `placed` must name a site.
+Two gaps had their own fixes: [districts in common that have no site](bug-failed-update-districts-exclude-old-version.md), and [the answer to a repeated `PUT`](bug-repeated-update-names-old-site.md).

@@ -109,6 +109,12 @@ public record Demand(
                 .build();
     }
 
+    /** Returns whether an update that has failed to prepare excludes a district in which the old version may run. */
+    public static boolean isRestrictedByFailedUpdate(TaskRecord task) {
+        return task.getOwedMove().getPreparationFailed()
+                && !restrictDistricts(task).equals(task.getSpec());
+    }
+
     /** Returns whether neither a client nor a promise waits for a move with this cause. */
     public static boolean isBackground(MoveCause cause) {
         return cause == MoveCause.MOVE_CAUSE_WATERMARK

@@ -71,6 +71,9 @@ public final class MovePlanner {
     /** The pending tasks whose owed version was tried first, and has just found no site. The old one is tried next. */
     private final Set<String> fallbackDueTaskIds = new HashSet<>();
 
+    /** The tasks that have just found no site in the districts of an update that has failed. Their own are tried next. */
+    private final Set<String> ownDistrictsDueTaskIds = new HashSet<>();
+
     private final UpdateTrials trials = new UpdateTrials();
     private final Set<String> retryingTaskIds = new HashSet<>();
     /** What each open background move away from this site will add to its uplink. */
@@ -167,7 +170,9 @@ public final class MovePlanner {
             TaskRecord task = move.task();
             String taskId = task.getSpec().getId();
             long nowNanos = context.getNowNanos();
-            long dueNanos = updateDueTaskIds.contains(taskId) || fallbackDueTaskIds.contains(taskId)
+            long dueNanos = updateDueTaskIds.contains(taskId)
+                            || fallbackDueTaskIds.contains(taskId)
+                            || ownDistrictsDueTaskIds.contains(taskId)
                     ? nowNanos
                     : dueNanosByTaskId.getOrDefault(
                             taskId,
@@ -194,6 +199,7 @@ public final class MovePlanner {
         dueNanosByTaskId = nextDueNanos;
         queuedNanosByTaskId = nextQueuedNanos;
         refusedTaskIds.retainAll(nextDueNanos.keySet());
+        ownDistrictsDueTaskIds.retainAll(nextDueNanos.keySet());
         trials.retainTasks(nextDueNanos.keySet());
         claims.tick();
     }
@@ -205,6 +211,8 @@ public final class MovePlanner {
         }
         updateDueTaskIds.remove(taskId);
         fallbackDueTaskIds.remove(taskId);
+        boolean restricted = cause != MoveCause.MOVE_CAUSE_UPDATE && Demand.isRestrictedByFailedUpdate(task);
+        boolean ownDistricts = ownDistrictsDueTaskIds.remove(taskId) && restricted;
         Consumer<RefusalReason> onRefused = reason -> {
             if (Placements.prefersOwedSpec(task)) {
                 if (cause == MoveCause.MOVE_CAUSE_UPDATE) {
@@ -212,6 +220,8 @@ public final class MovePlanner {
                 }
             } else if (cause == MoveCause.MOVE_CAUSE_UPDATE) {
                 trials.recordRefusal(taskId);
+            } else if (restricted && !ownDistricts && !isTransient(reason)) {
+                ownDistrictsDueTaskIds.add(taskId);
             } else if (isUpdating(task) && !isTransient(reason) && !UpdateTrials.isUpdateFutile(task)) {
                 updateDueTaskIds.add(taskId);
             }
@@ -222,8 +232,15 @@ public final class MovePlanner {
         if (cause == MoveCause.MOVE_CAUSE_UPDATE && trials.isTrialRequired(task)) {
             moves.startUpdateTrial(task, () -> trials.recordWin(taskId), onRefused);
         } else {
-            moves.relocate(task, cause, onRefused);
+            moves.relocate(ownDistricts ? removeOwedDistricts(task) : task, cause, onRefused);
         }
+    }
+
+    /** Returns a copy that only sets the move's demand, and is never stored. */
+    private static TaskRecord removeOwedDistricts(TaskRecord task) {
+        TaskRecord.Builder copy = task.toBuilder();
+        copy.getOwedMoveBuilder().getSpecBuilder().clearAllowedDistricts();
+        return copy.build();
     }
 
     /** Returns whether the refusal says nothing about the room for the task. */

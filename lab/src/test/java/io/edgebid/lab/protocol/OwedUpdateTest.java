@@ -10,6 +10,7 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
 class OwedUpdateTest extends AbstractUpdateTest {
@@ -105,9 +105,6 @@ class OwedUpdateTest extends AbstractUpdateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: an owed update without a winner is answered with the old version's placement",
-            withExceptions = AssertionError.class)
     void repeatedUpdateNamesNoSiteThatCannotRunIt() {
         startCity(CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
@@ -123,6 +120,8 @@ class OwedUpdateTest extends AbstractUpdateTest {
         city.advanceMillis(15_000);
 
         assertThat(answer.getSite()).isNotEqualTo(ORIGIN);
+        assertThat(answer.getReason()).isEqualTo(RefusalReason.REFUSAL_REASON_TASK_BUSY);
+        assertUpdated();
     }
 
     /** The origin has room for either version, but not for both. */
@@ -191,6 +190,30 @@ class OwedUpdateTest extends AbstractUpdateTest {
         city.advanceMillis(12_000);
 
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertThat(getTask().getSpec().getModel()).isEqualTo(createTask(TASK).getModel());
+    }
+
+    /** The old version allows every district, and fits the spare site only if its latency limit is 200 ms. */
+    @ParameterizedTest
+    @CsvSource({"40, origin", "200, spare"})
+    void oldVersionLeavesTheDistrictsOfAFailedUpdateOnlyIfItFitsNoSiteThere(int latencyLimitMs, String expectedSite) {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(HOST, 1, NO_CACHE))
+                .addSite(createSiteWithPolicy(SPARE, 2, NO_CACHE))
+                .addLink(ORIGIN, SPARE, 60));
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setLatencyLimitMs(latencyLimitMs), HOST), HOST);
+        awaitReady(TASK);
+        failPreparations(SPARE, 100);
+        assertThat(putTask(newVersion.setLatencyLimitMs(200).addAllowedDistricts(SPARE))
+                        .getPreparing())
+                .isTrue();
+        city.advanceMillis(1000);
+
+        city.getNode(HOST, WORKER).kill();
+        city.advanceMillis(12_000);
+
+        assertExecutionSites(TASK, HOST, expectedSite);
         assertThat(getTask().getSpec().getModel()).isEqualTo(createTask(TASK).getModel());
     }
 
