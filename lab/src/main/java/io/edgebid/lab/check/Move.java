@@ -1,10 +1,11 @@
 package io.edgebid.lab.check;
 
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
-import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,8 @@ public record Move(
     /** Returns why the task got the commitment under which {@code target} runs, or null if the record has none. */
     public static @Nullable Cause findCause(TaskTimeline task, Execution source, Execution target, long clockErrorUs) {
         Reservation admission = null;
-        LedgerLine previousEnd = null;
+        // The capacity of an abandoned relocation can lie between a reservation and the one that replaces it.
+        Map<Reservation, Reservation> admissionsByReservation = new LinkedHashMap<>();
         boolean hasTargetCommitment = false;
         for (Reservation reservation : task.reservations()) {
             if (!reservation.isHold()
@@ -39,8 +41,13 @@ public record Move(
                     // Or it is the capacity of a relocation that is in progress, or that the host abandoned.
                     && (reservation.isOnMachineOf(target)
                             || (!hasTargetCommitment && reservation.getEndUs() <= target.startUs() + clockErrorUs))) {
-                admission = Reservation.isReplacedBy(previousEnd, reservation.line()) ? admission : reservation;
-                previousEnd = reservation.endLine();
+                admission = admissionsByReservation.entrySet().stream()
+                        .filter(earlier ->
+                                Reservation.isReplacedBy(earlier.getKey().endLine(), reservation.line()))
+                        .map(Map.Entry::getValue)
+                        .reduce((_, later) -> later)
+                        .orElse(reservation);
+                admissionsByReservation.put(reservation, admission);
                 hasTargetCommitment = reservation.getEndUs() > target.startUs() + clockErrorUs;
             }
         }

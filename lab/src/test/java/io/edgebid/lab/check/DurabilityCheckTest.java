@@ -109,6 +109,17 @@ class DurabilityCheckTest extends CheckerFixture {
                 .hasSize(expectedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1020, 1900,", "1950, 1900, NOT_STARTED_WITHOUT_FAULT", "1020, 1100, NOT_STARTED_WITHOUT_FAULT"})
+    void allowsUnstartedPlacementIfTheCutOfAnEarlierBidderDelayedTheAward(double cutMs, long bidMs, Rule expectedRule) {
+        record.addSubmit(1000, "a", createPlaced(2400, HOST, false))
+                .addHold("a", DISTANT, 1010, 3200)
+                .addPartition(DISTANT, cutMs, 4000)
+                .addConfirmedHold("a", HOST, bidMs, 2450)
+                .addRun("a", HOST, 0, 2450, END_MS, null);
+        assertBrokenRule(expectedRule);
+    }
+
     @Test
     void requiresHoldForUnstartedPlacement() {
         record.addSubmit(1000, "a", createPlaced(2900, HOST, false))

@@ -141,6 +141,26 @@ class PolicyCheckTest extends CheckerFixture {
         assertBrokenRule(expectedRule);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5000, 0", "4000, 1"})
+    void abandonedRelocationDoesNotHideThatATaskResumesOnAnotherMachine(long sourceEndMs, int expectedCount) {
+        record.addSubmit(0, "moved", createPlaced(0, ORIGIN, true))
+                .setCause(Cause.SUBMISSION)
+                .addCommitment("moved", ORIGIN, 0, 0, sourceEndMs)
+                .addExecution("moved", ORIGIN, 0, 0, 1000, Reason.SUSPENDED, 1)
+                .setCause(Cause.DRAIN)
+                .addCommitment("moved", ORIGIN, 1, 500, 550)
+                .setCause(Cause.OFFLOAD)
+                .addRequest(new Offload(900.0, "moved", ORIGIN), createPlaced(1010, HOST, true))
+                .addRun("moved", HOST, 0, 1010, 3000, Reason.LEASE_EXPIRED)
+                .setCause(Cause.SUBMISSION)
+                .addRun("moved", ORIGIN, 1, 5000, END_MS, null);
+
+        assertThat(Checker.findViolations(record.build()))
+                .filteredOn(violation -> violation.rule() == Rule.MOVE_WITHOUT_CAUSE)
+                .hasSize(expectedCount);
+    }
+
     @Test
     void onlyASigtermDrainsItsNode() {
         addMovedTask(Cause.DRAIN, HOST, END_MS);
