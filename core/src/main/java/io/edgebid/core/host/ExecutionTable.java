@@ -23,6 +23,8 @@ final class ExecutionTable {
     private final Set<Long> reobservedIds = new LinkedHashSet<>();
     /** A later leader restarts what it finds stopped, and the origin asks again if it still needs to. */
     private final Set<Long> suspendingIds = new LinkedHashSet<>();
+    /** The executions that stop for a prepared move within this site. The next one of each starts from that preparation. */
+    private final Map<Long, Long> relocatedIdsByHoldId = new HashMap<>();
 
     ExecutionTable(LeaderContext context) {
         this.context = context;
@@ -70,13 +72,30 @@ final class ExecutionTable {
      * and of one that starts from a preparation, which is about to be ready. A machine's silence is no evidence of a stop.
      */
     boolean mayServe(Reservation reservation) {
-        boolean prepared = reservation.getExecutionId() != 0 && reservation.getPreparationRevision() != 0;
+        boolean prepared = reservation.getExecutionId() != 0
+                && (reservation.getPreparationRevision() != 0 || followsPreparedRelocation(reservation));
         ExecutionProgress progress = findProgress(reservation);
         if (progress == null) {
             return prepared || isInherited(reservation);
         }
         return progress.status().getPhase() == ExecutionPhase.EXECUTION_PHASE_READY
                 || (prepared && progress.status().getNotReadyReason().isEmpty());
+    }
+
+    void recordPreparedRelocation(Reservation running) {
+        relocatedIdsByHoldId.put(running.getHoldId(), running.getExecutionId());
+    }
+
+    /** A reservation can be removed between its two executions. */
+    void removeObsoleteRelocations() {
+        relocatedIdsByHoldId
+                .keySet()
+                .removeIf(holdId -> context.getLedger().getReservations().findByHoldId(holdId) == null);
+    }
+
+    private boolean followsPreparedRelocation(Reservation reservation) {
+        Long relocatedId = relocatedIdsByHoldId.get(reservation.getHoldId());
+        return relocatedId != null && relocatedId != reservation.getExecutionId();
     }
 
     /** Returns false if it was being suspended already. */
@@ -96,5 +115,8 @@ final class ExecutionTable {
         progressById.remove(reservation.getExecutionId());
         observedNanosById.remove(reservation.getExecutionId());
         suspendingIds.remove(reservation.getExecutionId());
+        if (followsPreparedRelocation(reservation)) {
+            relocatedIdsByHoldId.remove(reservation.getHoldId());
+        }
     }
 }

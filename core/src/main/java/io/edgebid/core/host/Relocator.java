@@ -125,6 +125,7 @@ final class Relocator {
     }
 
     void tick() {
+        executions.removeObsoleteRelocations();
         for (long executionId : List.copyOf(relocationsByExecutionId.keySet())) {
             Reservation running = context.getLedger().getReservations().findByExecutionId(executionId);
             Relocation relocation = running == null ? null : findRelocation(running);
@@ -172,7 +173,9 @@ final class Relocator {
             abandonMove(running);
             return;
         }
-        relocationsByExecutionId.remove(running.getExecutionId());
+        if (relocationsByExecutionId.remove(running.getExecutionId()) != null) {
+            executions.recordPreparedRelocation(running);
+        }
         holds.markStopping(running);
         onCutover.accept(running);
     }
