@@ -2,6 +2,7 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
+import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.proto.Answer;
@@ -9,11 +10,22 @@ import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
+import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request ends a preparation only once it has another winner. */
 class RequestDuringPreparationTest extends AbstractUpdateTest {
+    private static final class AbortedPreparationException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        AbortedPreparationException() {
+            super("the offload was refused, and has aborted the preparation of another move");
+        }
+    }
+
     @BeforeEach
     void startGuest() {
         startReadyTaskAt(HOST, createTask(TASK));
@@ -91,6 +103,27 @@ class RequestDuringPreparationTest extends AbstractUpdateTest {
         assertThat(getTask().getMove().getSite()).isEqualTo(SPARE);
 
         assertPreparing(city.offloadTask(ORIGIN, TASK), ORIGIN);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: an offload drops an automatic move's winner at another site before it has its own",
+            withExceptions = AbortedPreparationException.class)
+    void refusedOffloadLeavesADrainItsWinner() {
+        drainSite(ORIGIN);
+        drainSite(HOST);
+        city.advanceMillis(3000);
+        assertThat(getTask().getMove().getSite()).isEqualTo(SPARE);
+        FrameCapture bids = city.interceptFrames(hasMessage(SiteMessage::hasBid));
+
+        Answer answer = city.offloadTask(ORIGIN, TASK);
+        bids.stopCapture();
+
+        assertThat(awaitGapMillis(1, 30_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+        if (answer.getOutcome() == Outcome.OUTCOME_REFUSED
+                && listEventKinds(TASK).contains(EventKind.EVENT_KIND_PREPARATION_ABORTED)) {
+            throw new AbortedPreparationException();
+        }
     }
 
     private void drainSite(String site) {
