@@ -23,7 +23,7 @@ An owed or automatic move can still move a task whose offload was refused. That 
 
 ## Tests
 
-`ExecutorLimitTest`: `refusedOffloadDoesNotMoveATaskThatCouldNotRestart`, `taskThatCouldNotRestartHasStartedAtItsWinnerWhenItsOffloadIsAnswered` and `offloadIsNotRefusedOnceItHasStoppedATaskThatCouldNotRestart`.
+`ExecutorLimitTest`: `taskThatCouldNotRestartMovesOnlyToItsAnsweredSiteIfRepliesAreLost`, `taskThatCouldNotRestartHasStartedAtItsWinnerWhenItsOffloadIsAnswered` and `offloadIsNotRefusedOnceItHasStoppedATaskThatCouldNotRestart`.
 
 ## Cost
 

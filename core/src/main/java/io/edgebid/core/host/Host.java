@@ -163,7 +163,9 @@ public final class Host {
             release(origin, suspend.getAttempt(), true);
         } else if (reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                 && suspend.getEpoch() == reservation.getEpoch()) {
-            if (suspend.getRefusable() && !supervisor.isStopReversible(reservation)) {
+            if (suspend.getUnlessReady() && supervisor.isReady(reservation) && !supervisor.isStopping(reservation)) {
+                supervisor.reportStatus(reservation);
+            } else if (suspend.getRefusable() && !supervisor.isStopReversible(reservation)) {
                 supervisor.requestDecision(reservation);
             } else {
                 supervisor.suspend(reservation);

@@ -23,6 +23,11 @@ record AbortCause(RefusalReason reason, String detail) {
             ofFailure("the update has failed to prepare before, and is not prepared yet");
     static final AbortCause LATENCY_LIMIT = ofFailure("the winner is no longer within latency_limit_ms");
 
+    /** Returns whether only this winner is lost, so that another could take the task. */
+    boolean isFault() {
+        return reason == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
+    }
+
     static AbortCause ofFailure(String detail) {
         return new AbortCause(RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED, detail);
     }

@@ -2,6 +2,7 @@ package io.edgebid.core.origin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.NegotiationResult;
@@ -43,6 +44,10 @@ public final class Move {
     /** The winner of the preparation that this move replaces, until it has freed capacity that this move may need. */
     @Nullable
     Placement replacedWinner;
+
+    /** The winner's estimate, while its preparation is skipped only because another site has not reported the task as ready. */
+    @Nullable
+    Readiness skippedPreparation;
 
     private MoveState state = new MoveState.Queued();
 

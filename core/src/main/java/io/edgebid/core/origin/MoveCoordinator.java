@@ -120,10 +120,11 @@ public final class MoveCoordinator {
         if (!suspensions.handleSuspension(site, status)) {
             origin.handleStatus(site, status, stale);
         }
-        Move move = status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE
-                ? moves.findMove(status.getAttempt().getTaskId())
-                : null;
-        if (move != null
+        Move move = moves.findMove(status.getAttempt().getTaskId());
+        if (move != null && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY) {
+            suspensions.reviewSkippedPreparation(move);
+        } else if (move != null
+                && status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE
                 && move.replacedWinner != null
                 && Placements.matches(move.replacedWinner, site, status.getAttempt())) {
             endReleaseWait(move);

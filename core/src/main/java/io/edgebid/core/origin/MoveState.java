@@ -8,9 +8,9 @@ import io.edgebid.core.proto.TaskRecord;
  *
  * <pre>
  * Queued --&gt; Negotiating --+--&gt; Suspending ---------------------------+--&gt; Starting --&gt; Done
- *                          |        | slow stop                       |
- *                          |        +------------------+              |
- *                          |                           v              |
+ *                          |      |   | slow stop                     |
+ *                          |ready |   +----------------+              |
+ *                          |      v                    v              |
  *                          +--&gt; Preparing -------&gt; CuttingOver -------+
  *                          |        |  prepared, or the deadline      |
  *                          |        +-- the source is lost -----------+
@@ -20,7 +20,8 @@ import io.edgebid.core.proto.TaskRecord;
  *
  * <p>Queued, Negotiating, AwaitingCapacity and Suspending are <em>undecided</em>. They exist only in a {@link Move}, so
  * {@link MoveCoordinator} can refuse without hearing from anyone, and a new leader starts again from the repeated
- * request. The others are a function of the task's record, so they outlive both the leader and the request.
+ * request. A requested move that is Suspending also leaves its winner in the record, and a new leader takes it to
+ * CuttingOver. The others are a function of the task's record, so they outlive both the leader and the request.
  * {@link Origin} and {@link Preparations} change that record. {@link PreparationDriver} sends the messages of Preparing,
  * and {@link HostInstructor} repeats those of each later state until it has changed.
  *
@@ -83,7 +84,8 @@ sealed interface MoveState {
         return switch (next) {
             case Queued _ -> false;
             case Negotiating _ -> this instanceof Queued;
-            case AwaitingCapacity _, Suspending _, Preparing _ -> this instanceof Negotiating;
+            case AwaitingCapacity _, Suspending _ -> this instanceof Negotiating;
+            case Preparing _ -> this instanceof Negotiating || this instanceof Suspending;
             case CuttingOver _ -> this instanceof Suspending || this instanceof Preparing;
             case Starting _ -> !(this instanceof Queued || this instanceof Done);
             case Done _ -> true;

@@ -75,6 +75,7 @@ final class MoveTable {
         }
         if (move.getState() instanceof Suspending(Placement winner, long _)) {
             origin.releaseHold(move.spec.getId(), winner);
+            origin.getPreparations().clearUndecidedMove(getTask(move));
         }
         close(move, new Done());
         List<CandidateView> candidates = new ArrayList<>(otherSites);

@@ -69,6 +69,11 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.preparations = new Preparations(context, leases, hosts, forwarding, writer, events);
         this.driver = new PreparationDriver(context, hosts, preparations);
         this.tasks = context.getLedger().getTasks();
+        for (TaskRecord task :
+                tasks.viewAll().stream().filter(TaskRecord::hasUndecidedMove).toList()) {
+            preparations.commitUndecidedMove(task);
+            context.endTransaction();
+        }
         // Not left to start(), since a worker's report can complete a handover before that.
         tasks.viewAll().stream()
                 .filter(task -> task.hasRequest() || task.getPreparation().hasRequest())
@@ -535,8 +540,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** The host has released the task, or its hold expired before the confirm arrived. */
     private void handleGone(TaskRecord task) {
         TaskRecord.Builder changed = task.toBuilder();
-        if (task.getRequest().getSubmission() || Preparations.isIrrevocable(task.getRequest(), task.getPlacement())) {
-            // Reads and events have shown the task, or it cannot return to its source, so it is no longer refused.
+        if (task.getRequest().getSubmission()
+                || Preparations.isIrrevocable(task.getRequest(), task.getPlacement())
+                || task.hasSource()) {
+            // Reads and events have shown the task, or it has stopped at its source, so it is no longer refused.
             writer.answerPlaced(changed, Start.FAULT);
         } else if (task.hasRequest()) {
             writer.refuseDecided(

@@ -51,16 +51,48 @@ final class Preparations {
         this.lostWinners = new LostWinners(context, hosts);
     }
 
-    /** A client is told that a task on a silent host has not moved. Any other move waits, since that host may be stopping it. */
-    boolean canCommitWinner(TaskRecord task, boolean requested) {
-        return context.getLedger().hasFormat(Formats.RELEASE_0_3)
-                && !(requested && hosts.isSilent(task.getPlacement().getSite()));
+    /** Also while the task's host is silent: it may be stopping the task, so a refusal could be false. */
+    boolean canCommitWinner() {
+        return context.getLedger().hasFormat(Formats.RELEASE_0_3);
     }
 
     /** Commits the decision for a task that is still stopping. {@link RequestTimer} answers an {@code early} one. */
     void commitWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request, boolean early) {
         hosts.instructHost(writer.saveTask(
                 task.toBuilder().setPreparation(openPreparation(winner, request).setEarly(early))));
+    }
+
+    /** Commits together with the stop, so that no later leader refuses a request that has stopped its task. */
+    void saveUndecidedMove(TaskRecord task, Placement winner, OpenRequest request) {
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            writer.saveTask(task.toBuilder()
+                    .setUndecidedMove(Preparation.newBuilder().setWinner(winner).setRequest(request)));
+        }
+    }
+
+    void clearUndecidedMove(TaskRecord task) {
+        if (task.hasUndecidedMove()) {
+            writer.saveTask(task.toBuilder().clearUndecidedMove());
+        }
+    }
+
+    /** Decides the move for which an earlier leader has begun to stop the task. It continues as after a slow stop. */
+    void commitUndecidedMove(TaskRecord task) {
+        Placement winner = task.getUndecidedMove().getWinner();
+        OpenRequest request = task.getUndecidedMove().getRequest();
+        // Lost entries may have refused the request.
+        if (context.getLedger().mayLackEntries() || !task.hasPlacement() || task.hasRequest()) {
+            clearUndecidedMove(task);
+            return;
+        }
+        TaskRecord moved =
+                task.toBuilder().setSpec(Placements.getSpecAt(task, winner)).build();
+        events.recordPlacement(
+                new MoveDecision(moved, winner.getCause(), /* requested= */ true, context.getStartNanos(), null),
+                winner,
+                /* preparing= */ true);
+        writer.saveTask(
+                task.toBuilder().setPreparation(openPreparation(winner, request).setEarly(true)));
     }
 
     /** Notes that the source stops the task only for a request that will not be refused. */
@@ -239,6 +271,9 @@ final class Preparations {
         events.recordAbort(task.getSpec(), preparation.getWinner(), cause.detail());
         if (isIrrevocable(preparation) && !cause.equals(AbortCause.TASK_ENDED)) {
             answerPlaced(task, Start.PREPARING);
+        } else if (cause.isFault() && !preparation.getSourceRunning()) {
+            // The task may have stopped, so a refusal could be false.
+            answerPlaced(task, Start.FAULT);
         } else if (preparation.hasRequest()) {
             writer.refuseDecided(task, preparation.getRequest(), preparation.getWinner(), cause.reason());
         }

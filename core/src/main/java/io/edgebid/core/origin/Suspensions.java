@@ -25,6 +25,7 @@ import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +101,29 @@ final class Suspensions {
         } else if (!task.hasPlacement()) {
             place(move, task.toBuilder(), winner);
         } else if (!readiness.preparationRequired() || !tryPrepare(move, task, winner, readiness.readyNanos())) {
+            // Another site reports a task's first readiness only with its next lease renewal.
+            if (readiness.preparationRequired()
+                    && !task.getPlacement().getReady()
+                    && !context.isLocal(task.getPlacement().getSite())
+                    && context.getNowNanos() < move.cutoverNanos) {
+                move.skippedPreparation = readiness;
+            }
             suspend(move, task, winner);
+        }
+    }
+
+    /** Prepares the task after all if its host has kept it running, since it has become ready. */
+    void reviewSkippedPreparation(Move move) {
+        Readiness readiness = move.skippedPreparation;
+        if (readiness == null || !(move.getState() instanceof Suspending(Placement winner, long _))) {
+            return;
+        }
+        TaskRecord task = moves.getTask(move);
+        if (task.getPlacement().getReady() && context.getAge(move.startNanos) < Timing.SUSPENSION_DEADLINE) {
+            move.skippedPreparation = null;
+            if (validate(move, task, winner) && !tryPrepare(move, task, winner, readiness.readyNanos())) {
+                sendSuspend(move, task);
+            }
         }
     }
 
@@ -158,6 +181,10 @@ final class Suspensions {
         if (requiresForwardingUplink(task, winner) && tryCommitWinner(move, /* early= */ true)) {
             return;
         }
+        OpenRequest request = move.describeRequest();
+        if (request != null) {
+            origin.getPreparations().saveUndecidedMove(task, winner, request);
+        }
         sendSuspend(move, task);
         context.schedule(isOnAbsentMachine(task) ? 0 : Timing.REPLY_TIMEOUT, () -> reviewSuspension(move));
     }
@@ -169,7 +196,9 @@ final class Suspensions {
         }
         // An older ledger cannot decide a move before its task has stopped.
         boolean refusable = move.request != null && context.getLedger().hasFormat(Formats.RELEASE_0_3);
-        context.send(task.getPlacement().getSite(), Placements.createSuspend(task, refusable));
+        SiteMessage.Builder message = Placements.createSuspend(task, refusable);
+        message.getSuspendBuilder().setUnlessReady(move.skippedPreparation != null);
+        context.send(task.getPlacement().getSite(), message);
     }
 
     private boolean requiresForwardingUplink(TaskRecord task, Placement winner) {
@@ -210,14 +239,17 @@ final class Suspensions {
                 () -> reviewSuspension(move));
     }
 
-    /** Returns whether the move was waiting for a stop, and is now decided. After a pause of this leader it is too late. */
+    /**
+     * Returns whether the move was waiting for a stop, and is now decided. After a pause of this leader the hold may have
+     * expired, but a request that has stopped its task is not refused.
+     */
     boolean tryCommitWinner(Move move, boolean early) {
         TaskRecord task = moves.getTask(move);
         if (!(move.getState() instanceof Suspending(Placement winner, long _))
-                || context.getAge(move.startNanos) >= Timing.START_DEADLINE
+                || (move.request == null && context.getAge(move.startNanos) >= Timing.START_DEADLINE)
                 || !origin.isSettled(task)
                 || findRefusalReason(move, task, winner) != null
-                || !origin.getPreparations().canCommitWinner(task, move.request != null)) {
+                || !origin.getPreparations().canCommitWinner()) {
             return false;
         }
         moves.accept(move, new CuttingOver(winner), winner);
@@ -313,7 +345,7 @@ final class Suspensions {
     /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */
     boolean isBlockedByMachine(Move move, TaskRecord task) {
         return isOnSilentMachine(task)
-                && (move.request == null || !origin.getPreparations().canCommitWinner(task, /* requested= */ true));
+                && (move.request == null || !origin.getPreparations().canCommitWinner());
     }
 
     /** Unlike a machine that is only slow, this one is not worth waiting for before the move is prepared. */

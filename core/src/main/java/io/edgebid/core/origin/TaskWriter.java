@@ -50,6 +50,13 @@ final class TaskWriter {
         forwarding.update(builder);
         TaskRecord previous =
                 context.getLedger().getTasks().findById(builder.getSpec().getId());
+        if (builder.hasUndecidedMove()
+                && (previous == null
+                        || previous.getEpoch() != builder.getEpoch()
+                        || builder.hasPreparation()
+                        || TaskTable.hasEnded(builder.build()))) {
+            builder.clearUndecidedMove();
+        }
         if (previous != null
                 && builder.getVersionCompleted()
                 && previous.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {

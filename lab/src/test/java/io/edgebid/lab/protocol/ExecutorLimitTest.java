@@ -12,7 +12,6 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.PlacementPhase;
-import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -119,18 +118,18 @@ class ExecutorLimitTest extends AbstractProtocolTest {
     }
 
     @Test
-    void refusedOffloadDoesNotMoveATaskThatCouldNotRestart() {
+    void taskThatCouldNotRestartMovesOnlyToItsAnsweredSiteIfRepliesAreLost() {
         startTasksOnWithdrawnSlots();
         var offload = city.startOffload(ORIGIN, TASK + "-0");
         city.recordFrames(CityFixture.hasMessage(SiteMessage::hasSuspend)).awaitFrame();
         var replies = city.interceptFrames(CityFixture.isFrom(HOST).and(CityFixture.isTo(ORIGIN)));
 
-        assertRefused(city.awaitAnswer(offload), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+        AbstractLongStopTest.assertPreparing(city.awaitAnswer(offload), SPARE);
         replies.stopCapture();
         city.advanceMillis(8000);
 
-        assertExecutionSites(TASK + "-0", HOST);
-        assertRunningAt(TASK + "-0", HOST);
+        assertExecutionSites(TASK + "-0", HOST, SPARE);
+        assertRunningAt(TASK + "-0", SPARE);
     }
 
     @Test

@@ -45,7 +45,7 @@ class HandoverTest extends AbstractProtocolTest {
         placeTasks(ORIGIN, "local", 12, ORIGIN);
         city.advanceMillis(1300);
 
-        assertPlaced(city.offloadTask(ORIGIN, TASK), secondHost);
+        assertPlaced(city.awaitAnswer(startOffload(TASK, /* maxPreparationMillis= */ 0)), secondHost);
         city.advanceMillis(1300);
         assertCommittedTaskCount(firstHost, 0);
         city.cancelTask(ORIGIN, "local-0");

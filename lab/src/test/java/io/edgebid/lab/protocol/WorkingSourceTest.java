@@ -13,19 +13,31 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that its host does not report as ready may still work, and is then not stopped before its winner is prepared. */
 class WorkingSourceTest extends AbstractUpdateTest {
     /** Above the report timeout of 1.2 s, and below the worker lease. */
     private static final double SILENCE_MILLIS = 1600;
+
+    private static final class UnpreparedMoveException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UnpreparedMoveException() {
+            super("the task had no results while its winner loaded the model");
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {ORIGIN, HOST})
@@ -163,6 +175,86 @@ class WorkingSourceTest extends AbstractUpdateTest {
         assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
     }
 
+    @Test
+    void recallThatTakesOverThePreparationOfALoadingTaskStartsAtOnce() {
+        startReadyTask(createChat(), HOST);
+        assertPreparing(city.awaitAnswer(startOffload(TASK, 1000)), HOST);
+        city.advanceMillis(3000);
+        setDraining(HOST, true);
+        city.advanceMillis(2000);
+        assertThat(getTask().getMove().getSourceRunning()).isTrue();
+
+        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveOfATaskThatHasJustBecomeReadyIsPrepared(boolean update) {
+        startLoadingGuest();
+        city.runUntil(() -> city.listExecutions(TASK).getFirst().wasReady(), 2 * CAMERA_LOAD_MILLIS);
+        city.advanceMillis(20);
+        assertThat(getTask().getReady()).isFalse();
+
+        assertPreparing(update ? putTask(createCamera().setModel("other")) : city.recallTask(ORIGIN, TASK), ORIGIN);
+
+        assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+    }
+
+    @Test
+    void updateOfATaskThatIsStillLoadingStartsAtOnce() {
+        startLoadingGuest();
+
+        assertPlaced(putTask(createCamera().setModel("other")), ORIGIN);
+    }
+
+    /** The cutover is forced 0.2 s before the winner is prepared, so the task starts as a server that must catch up does. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: an offload or recall prepares only a task that is ready",
+            withExceptions = UnpreparedMoveException.class)
+    void offloadOfATaskThatIsCatchingUpIsPrepared() {
+        startReadyTask(createCamera(), HOST, SPARE);
+        setDraining(SPARE, true);
+        assertPreparing(city.awaitAnswer(startOffload(TASK, CAMERA_LOAD_MILLIS - 200)), HOST);
+        // The origin still has the model, so a move back would need no preparation.
+        setDraining(ORIGIN, true);
+        setDraining(SPARE, false);
+        city.runUntil(() -> city.listExecutions(TASK).size() == 2, CAMERA_LOAD_MILLIS);
+        city.advanceMillis(50);
+
+        assertThat(city.offloadTask(ORIGIN, TASK).getSite()).isEqualTo(SPARE);
+
+        city.advanceMillis(15_000);
+        assertExecutionSites(TASK, ORIGIN, HOST, SPARE);
+        if (!city.listExecutions(TASK).getLast().wasReadyAtStart()) {
+            throw new UnpreparedMoveException();
+        }
+    }
+
+    /** The leader hears late that the task is ready at its second machine, as if it had to catch up there. */
+    @Test
+    void drainJustAfterAMoveWithinTheSiteIsPrepared() {
+        startCity(CityFixture.builder()
+                .addSite(CitySite.of(
+                                ORIGIN, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(3, 1, 16_384)))
+                        .withPolicy(NO_CACHE)));
+        city.submitPinnedTask(ORIGIN, createCamera(), WORKER);
+        awaitReady(TASK);
+        city.sendDrainRequest(
+                ORIGIN, DrainRequest.newBuilder().setMachine(WORKER).setDraining(true));
+        FrameCapture reports = city.interceptFrames(sent ->
+                sent.sender().index() > WORKER && sent.frame().getWorkerReport().getExecutionsCount() > 0);
+        city.runUntil(() -> city.listExecutions(TASK).size() == 2, 2 * CAMERA_LOAD_MILLIS);
+
+        int machine = city.listExecutions(TASK).getLast().machine();
+        city.sendDrainRequest(
+                ORIGIN, DrainRequest.newBuilder().setMachine(machine).setDraining(true));
+        city.advanceMillis(150);
+        reports.stopCapture();
+
+        assertThat(awaitGapMillis(2, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+    }
+
     /** The task starts at the drained machine before it is ready there, as a server that must catch up does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -185,6 +277,11 @@ class WorkingSourceTest extends AbstractUpdateTest {
 
         assertThat(awaitGapMillis(2, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
         assertThat(city.listExecutions(TASK)).allMatch(Execution::wasReady);
+    }
+
+    private void startLoadingGuest() {
+        startCity(CityFixture.builder().addSite(createColdSite(ORIGIN)).addSite(createColdSite(HOST)));
+        assertPlaced(submitToHost(ORIGIN, createCamera(), HOST), HOST);
     }
 
     private void setDraining(String site, boolean draining) {
