@@ -152,6 +152,24 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
     }
 
+    /** A committee's lease survives the loss of two members, so a third must have left it by then. */
+    @ParameterizedTest
+    @CsvSource({"6, 0, 1, 0", "6, 2, 1, 0", "6, 0, 1, 250", "7, 0, 2, 0", "7, 2, 2, 250", "8, 0, 1, 0", "8, 0, 3, 250"})
+    void taskIsNotKilledWhenStandbysShutDownWithTwoVoters(
+            int nodeCount, int voterIndex, int standbyCount, int delayMillis) {
+        startTaskOnVoter(nodeCount, voterIndex);
+        List<SimulatedNode> standbys = city.listNodes(ORIGIN).stream()
+                .filter(node -> !voters.contains(node))
+                .limit(standbyCount)
+                .toList();
+
+        voters.stream().filter(node -> !node.equals(voters.get(voterIndex))).forEach(SimulatedNode::shutDown);
+        city.advanceMillis(delayMillis);
+        standbys.forEach(SimulatedNode::shutDown);
+
+        assertTaskContinuesAfterRestart();
+    }
+
     @Test
     void lateHeartbeatDuringAShutdownStopsNoTask() {
         startTaskOnVoter(3, 0);
