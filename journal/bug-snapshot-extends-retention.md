@@ -17,16 +17,19 @@ Each chunk of a snapshot is sent with the time since the snapshot was taken, and
 
 Rejected: dating the snapshot by the first entry after it. A paused sender dates entries too late, so rows could look older than they are, and a key that expires early is executed twice.
 
-## What stays open
+## After a restart of all voters
 
-If all voters restart at once, the age of each row on their disks is unknown, so its 10 minutes start again, less its age in the last snapshot. No monotonic clock spans that restart, and a wall clock
-that was set forward would expire keys early. A periodic record of the elapsed time would save all but the downtime, at the price of commits at an idle site; it was not built.
-It would shorten the refusal and not end it: after a power cut of 5 s and one of 10 minutes the disks are the same, and the first must still refuse the id.
+The age of each row on their disks is then unknown, so its 10 minutes start again, and a submission was refused for up to 20. No monotonic clock spans that restart.
+A periodic record of the elapsed time would have cost commits at an idle site, and still lost the downtime.
+
+The task's last event has a wall clock, though. A submission now takes the id of an ended task from before such a restart, as `PUT` does, once that event is 10 minutes old.
+The rows themselves still expire by the monotonic clock: a wall clock that was set forward must not expire a key, which would be executed twice.
 
 ## Test
 
-`SnapshotRetentionTest`. Its case with a restart of the site is expected to fail.
+`SnapshotRetentionTest`, which also checks that the id stays in use before that time, and that a wall clock alone frees none.
 
 ## Cost
 
-A few bytes in each snapshot chunk.
+A few bytes in each snapshot chunk. A submission with the id of such a task scans the events, as a request for its history does.
+If a site restarts with a wall clock that is ahead, the ids of its ended tasks are free that much earlier. With one that is behind, they are refused as before.

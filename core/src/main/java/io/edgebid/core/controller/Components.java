@@ -48,6 +48,7 @@ import java.util.function.LongSupplier;
 
 /** The parts of a site's leader, created for one term in the order of their dependencies. */
 final class Components {
+    final EventWriter eventWriter;
     final PeerTable peers;
     final Prober prober;
     final SiteLeaseGrantor grantor;
@@ -92,7 +93,7 @@ final class Components {
             List<PeerSummary> inheritedPeers,
             Quorum quorum,
             LongSupplier unixMillisClock) {
-        EventWriter eventWriter = new EventWriter(context, unixMillisClock);
+        eventWriter = new EventWriter(context, unixMillisClock);
         SiteLeaseHolder holder = new SiteLeaseHolder(context);
         peers = new PeerTable(context, inheritedPeers);
 

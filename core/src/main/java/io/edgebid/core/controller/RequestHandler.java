@@ -287,7 +287,10 @@ final class RequestHandler {
 
     private @Nullable ClientReply findSubmissionError(SubmitTask submission) {
         String taskId = submission.getSpec().getId();
-        if (tasks.findById(taskId) != null) {
+        TaskRecord task = tasks.findById(taskId);
+        if (task != null
+                && !Retention.hasExpiredAcrossRestart(
+                        context.getLedger(), task, components.eventWriter.getUnixMillis())) {
             return Replies.createError(
                     ErrorCode.ERROR_CODE_TASK_EXISTS,
                     "a task with id " + taskId

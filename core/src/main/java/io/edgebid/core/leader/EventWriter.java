@@ -12,7 +12,7 @@ public final class EventWriter {
     private final LongSupplier unixMillisClock;
     private long appendedCount;
 
-    /** {@code unixMillisClock} only labels events and statuses. */
+    /** {@code unixMillisClock} labels events and statuses. */
     public EventWriter(LeaderContext context, LongSupplier unixMillisClock) {
         this.context = context;
         this.unixMillisClock = unixMillisClock;

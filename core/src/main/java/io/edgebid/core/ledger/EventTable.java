@@ -117,6 +117,15 @@ public final class EventTable {
                 .build();
     }
 
+    /** Returns the wall clock of the last event of a task id, or else that of the horizon, which is later. 0 if there is neither. */
+    public long findLastUnixMillis(String taskId) {
+        return events.reversed().stream()
+                .filter(event -> event.getTaskId().equals(taskId))
+                .mapToLong(Event::getUnixMillis)
+                .findFirst()
+                .orElse(horizon.getUnixMillis());
+    }
+
     EventCursor getHorizon() {
         return horizon;
     }

@@ -9,10 +9,10 @@ import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of an ended task on a replica that got it from a snapshot. */
 class SnapshotRetentionTest {
@@ -42,15 +42,36 @@ class SnapshotRetentionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: no clock survives a restart of all voters at once",
-            withExceptions = AssertionError.class)
     void idIsFreeAfter10MinutesDespiteARestartOfTheSite() {
         city.advanceMillis(300_000);
         restartAllNodes();
         city.advanceMillis(345_000);
 
         assertThat(isIdTaken()).isFalse();
+    }
+
+    @Test
+    void downtimeCountsTowardsThe10Minutes() {
+        city.advanceMillis(2000);
+        city.listNodes("origin").forEach(SimulatedNode::cutPower);
+        city.advanceMillis(580_000);
+        restartAllNodes();
+        assertThat(isIdTaken()).isTrue();
+
+        city.advanceMillis(35_000);
+
+        assertThat(isIdTaken()).isFalse();
+        city.advanceMillis(620_000);
+        assertThat(city.listRunningSites("chat")).containsExactly("origin");
+        assertThat(isIdTaken()).isTrue();
+    }
+
+    @Test
+    void fastWallClockFreesNoIdWithoutARestartOfTheSite() {
+        city.advanceMillis(2000);
+        city.listNodes("origin").forEach(node -> node.setWallClockError(Duration.ofHours(14)));
+
+        assertThat(isIdTaken()).isTrue();
     }
 
     private void assertRetentionAcrossARollingRestart() {
