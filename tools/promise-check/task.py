@@ -88,7 +88,11 @@ def run_task(assignment):
     stop_times = []
     signal.signal(signal.SIGTERM, lambda *_: stop_times.append(time.monotonic() + get_stop_duration_s(behavior)))
     if behavior.startswith("fork"):
-        if os.fork():
+        # CPython discards a signal that reaches the child before its first step.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        child_pid = os.fork()
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        if child_pid:
             while not stop_times:
                 time.sleep(STEP_PERIOD_S)
             sys.exit()
