@@ -29,3 +29,10 @@ A site that returns after 30 s gets its remaining changes only from the next `ap
 A model found it by reading. After one unanswered request, as in a failover, the other sites no longer waited for that site's cancels. Their new tasks could be refused for
 room that was about to be free, and `apply` failed. It now repeats the changes that were refused meanwhile, once all cancels have ended. Waiting longer instead would only move the limit.
 `SilentSiteTest` fails without that.
+
+## A gap: slow stops
+
+A model found it from outside. A file renamed the three cameras of a full site, whose processes took 2 s to stop: `0 created, 3 cancelled, 3 failed`.
+`apply` took the answer `cancelling` for freed capacity. If a change is refused after such an answer, it now waits for those tasks' stops and repeats the change.
+Waiting before the first attempt would delay the tasks that fit. `SlowCancelTest` fails without the fix.
+The cost: a run with a refusal and a task that stays `cancelling`, as at a cut-off origin, takes 310 s.

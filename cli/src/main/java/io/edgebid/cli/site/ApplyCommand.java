@@ -27,8 +27,10 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -55,6 +57,11 @@ public final class ApplyCommand extends ClientCommand {
 
     /** Outlasts the attempts of one request. */
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Outlasts the largest {@code stop_timeout_ms}. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(310);
+
+    private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(500);
 
     /**
      * What a run found and did.
@@ -197,13 +204,14 @@ public final class ApplyCommand extends ClientCommand {
     /**
      * Cancels first, which frees capacity, and creates before it updates, since an update needs room only briefly. Sites
      * host each other's tasks, so each step waits for all of them, except those that have fallen silent. A change
-     * that is refused while such a site still cancels is repeated at the end.
+     * that is refused while such a site still cancels, or while a cancelled task still stops, is repeated at the end.
      */
     static List<FleetChange> makeChanges(List<FleetChange> changes, Map<String, SiteReconciler> sites) {
         Map<String, List<FleetChange>> changesBySite =
                 changes.stream().collect(Collectors.groupingBy(FleetChange::site));
         Map<String, CompletableFuture<List<FleetChange>>> latestSteps = new HashMap<>();
         List<CompletableFuture<List<FleetChange>>> steps = new ArrayList<>();
+        Set<FleetChange> unfinishedCancels = ConcurrentHashMap.newKeySet();
         boolean cancelsOvertaken = false;
         for (Action action : List.of(Action.CANCEL, Action.CREATE, Action.UPDATE)) {
             List<CompletableFuture<?>> barriers = new ArrayList<>();
@@ -213,7 +221,9 @@ public final class ApplyCommand extends ClientCommand {
                         .toList();
                 CompletableFuture<List<FleetChange>> step = latestSteps
                         .getOrDefault(id, CompletableFuture.completedFuture(List.of()))
-                        .thenApplyAsync(_ -> mapConcurrently(due, site::makeChange), Thread::startVirtualThread);
+                        .thenApplyAsync(
+                                _ -> mapConcurrently(due, change -> site.makeChange(change, unfinishedCancels::add)),
+                                Thread::startVirtualThread);
                 latestSteps.put(id, step);
                 steps.add(step);
                 barriers.add(CompletableFuture.anyOf(step, site.caller().getFirstSilence()));
@@ -223,9 +233,23 @@ public final class ApplyCommand extends ClientCommand {
         }
         List<FleetChange> results =
                 steps.stream().flatMap(step -> step.join().stream()).toList();
+        if (!unfinishedCancels.isEmpty() && results.stream().anyMatch(FleetChange::isRefused)) {
+            waitForStops(unfinishedCancels, sites);
+            cancelsOvertaken = true;
+        }
         return cancelsOvertaken
                 ? repeatRefused(repeatRefused(results, Action.CREATE, sites), Action.UPDATE, sites)
                 : results;
+    }
+
+    private static void waitForStops(Set<FleetChange> cancels, Map<String, SiteReconciler> sites) {
+        long startNanos = System.nanoTime();
+        for (FleetChange cancel : cancels) {
+            while (System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()
+                    && Objects.requireNonNull(sites.get(cancel.site())).isCancelling(cancel.task())) {
+                LockSupport.parkNanos(STOP_POLL_INTERVAL.toNanos());
+            }
+        }
     }
 
     private static List<FleetChange> repeatRefused(
@@ -233,7 +257,7 @@ public final class ApplyCommand extends ClientCommand {
         return mapConcurrently(
                 results,
                 result -> result.action() == action && result.isRefused()
-                        ? Objects.requireNonNull(sites.get(result.site())).makeChange(result.withFailure(null))
+                        ? Objects.requireNonNull(sites.get(result.site())).makeChange(result.withFailure(null), _ -> {})
                         : result);
     }
 

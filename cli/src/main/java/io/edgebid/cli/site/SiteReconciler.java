@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and makes the changes that one origin's declared tasks call for. Its methods block. */
@@ -62,11 +63,18 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
         return changes;
     }
 
-    /** Returns the change with its failure, if it has one. */
-    FleetChange makeChange(FleetChange change) {
+    /**
+     * Returns the change with its failure, if it has one.
+     *
+     * @param onCancelling gets a cancel whose task has not freed its capacity yet
+     */
+    FleetChange makeChange(FleetChange change, Consumer<FleetChange> onCancelling) {
         try {
             if (change.action() == Action.CANCEL) {
-                var _ = caller.callSite(key -> client.cancelTask(change.task(), key), _ -> true);
+                TaskStatus status = caller.callSite(key -> client.cancelTask(change.task(), key), _ -> true);
+                if (status.state() == TaskState.CANCELLING) {
+                    onCancelling.accept(change);
+                }
                 return change;
             }
             PlacementAnswer answer =
@@ -78,6 +86,15 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
             };
         } catch (CompletionException e) {
             return change.withFailure(Objects.requireNonNull(e.getCause()).getMessage());
+        }
+    }
+
+    /** Returns false if the site does not tell. */
+    boolean isCancelling(String taskId) {
+        try {
+            return caller.callSite(_ -> client.getTask(taskId), _ -> true).state() == TaskState.CANCELLING;
+        } catch (CompletionException _) {
+            return false;
         }
     }
 
