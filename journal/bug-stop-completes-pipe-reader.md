@@ -17,7 +17,7 @@
 **Found by** a model that tested the clients and connectors from outside. With `producer f & ./run.sh f`, an offload completed 15 of 16 endless tasks.
 
 **Cause.** The task had a handler, so it was no filter. But it was one level deeper than its producer, and got the end of its input one poll before its SIGTERM.
-A socket does the same, and so does a parent that feeds its child.
+A socket does the same, and so does a parent that feeds its child. In `producer | java Task`, the JVM has a handler too, and runs it on another thread, so no order of signals would help.
 
 **Fix.** The rule no longer looks for a filter. A completion during a stop counts only if the processes form one chain, in which only the last has a pipe or socket
 besides the node's. Deciding at each signal instead would miss a parent that closes its socket in its handler, and race with the thread that reads the reports.

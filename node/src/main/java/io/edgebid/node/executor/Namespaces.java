@@ -75,8 +75,8 @@ final class Namespaces {
         String sharePipes = separate ? findProgram("chmod") + " a+rw /dev/stdin /dev/stdout /dev/stderr; " : "";
         // As the first process, the command would ignore unhandled signals, and its descendants would live until it had
         // released its memory and devices. The OOM killer picks it before any process that has no adjustment.
-        String initScript =
-                "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes + "exec \"$@\"); exit";
+        String initScript = "read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes
+                + "exec \"$@\") || exit; " + createFilterWaitScript();
         List<String> lowerSession = List.of(findProgram("sh"), "-c", LOWER_SESSION_SCRIPT, "edgebid");
         ProcessBuilder builder = createDetachedBuilder(joinWords(
                 // An unprivileged write here would make the one for the command's session fail.
@@ -96,6 +96,16 @@ final class Namespaces {
                 command));
         builder.environment().putAll(aliases);
         return builder;
+    }
+
+    /** Gives the readers of the task's own pipes 2 s in all to pass on its last reports, as in {@code exec > >(tee log)}. */
+    private static String createFilterWaitScript() throws IOException {
+        return """
+                count=0
+                for input in /proc/[0-9]*/fd/0; do
+                  while [ -p $input ] && ! [ $input -ef /proc/self/fd/0 ] && [ $((count += 1)) -le 40 ]; do %s 0.05; done
+                done
+                exit 0""".formatted(findProgram("sleep"));
     }
 
     /** Returns whether the wrapper {@code process} has become bubblewrap, whose only child is the sandbox's first process. */

@@ -131,6 +131,33 @@ class ProcessStopTest {
     }
 
     @Test
+    void filterFinishesItsInputAfterTheCommandHasExited() throws Exception {
+        Prerequisites.requireProgram("bash");
+        String filter = "sh -c 'echo edgebid:ready; reports=$(cat); sleep 0.1; echo \"$reports\"'";
+        Files.writeString(
+                directory.resolve("logged.sh"),
+                "exec > >(" + filter + "); until [ -e exit ]; do sleep 0.01; done; echo edgebid:completed");
+
+        try (ProcessWorker worker = startWorker(Map.of(), Map.of("logged", "exec bash logged.sh"))) {
+            Task task = worker.startTask("logged");
+            task.waitUntilReady();
+            Files.createFile(directory.resolve("exit"));
+
+            assertThat(task.waitUntilEnded().getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        }
+    }
+
+    @Test
+    void endlessPipelineDoesNotOutliveItsCommand() throws Exception {
+        String script = "sleep 600 | sh -c 'touch started; exec cat' & until [ -e started ]; do sleep 0.01; done";
+
+        try (ProcessWorker worker = startWorker(Map.of(), Map.of("endless", script))) {
+            assertThat(worker.startTask("endless").waitUntilEnded().getFailure())
+                    .contains("exited with status 0");
+        }
+    }
+
+    @Test
     void completionCountsDuringAStopBehindWrapperScripts() throws Exception {
         Files.writeString(
                 directory.resolve("completing.sh"),
