@@ -101,6 +101,9 @@ final class TaskWriter {
                 .setPreparing(start == Start.PREPARING);
         if (winner.getCause() == MoveCause.MOVE_CAUSE_UPDATE) {
             owed.setSpec(Placements.getSpecAt(task, winner));
+            // A request that only changes the target has not repaired the version.
+            owed.setPreparationFailed(task.getOwedMove().getPreparationFailed()
+                    && task.getOwedMove().getSpec().equals(owed.getSpec()));
             if (request.hasTarget()) {
                 owed.setTarget(request.getTarget());
             }

@@ -330,6 +330,27 @@ class OwedUpdateTest extends AbstractUpdateTest {
         restartSite(HOST);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateThatOnlyChangesItsHostRemembersThatItFailedToPrepare(boolean pinned) {
+        startReadyTaskAt(HOST, createTask(TASK));
+        List.of(ORIGIN, HOST, SPARE).forEach(site -> failPreparations(site, 100));
+        assertPreparing(putTask(SubmitTask.newBuilder().setSpec(newVersion).setHost(SPARE)), SPARE);
+        city.advanceMillis(1000);
+        List.of(ORIGIN, SPARE).forEach(site -> failPreparations(site, 20_000));
+        stallPreparations(30_000);
+        SubmitTask.Builder repeat = SubmitTask.newBuilder().setSpec(newVersion);
+        assertPreparing(putTask(pinned ? repeat.setHost(ORIGIN) : repeat), ORIGIN);
+
+        city.getNode(HOST, WORKER).kill();
+        city.advanceMillis(8000);
+
+        assertThat(city.listRunningSites(TASK)).hasSize(1);
+        assertThat(getTask().getSpec().getModel()).isEqualTo(createTask(TASK).getModel());
+        // The final check would take the stalled preparation for a leak.
+        city.cancelTask(ORIGIN, TASK);
+    }
+
     @Test
     void diffListsTheHostOfAnUpdateThatAFaultDelays() {
         startPinnedUpdate();
