@@ -11,10 +11,14 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.StateVersion;
 import io.edgebid.core.proto.TaskRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the states that reach an origin late or through a witness. An epoch identifies their placement, even once that is gone. */
 public final class ResultRecorder {
+    /** Bounds the record. An earlier loss that a host repeats is reported again. */
+    private static final int MAX_LOSS_COUNT = 4;
+
     private final LeaderContext context;
     private final TaskWriter writer;
     private final TaskTable tasks;
@@ -77,7 +81,9 @@ public final class ResultRecorder {
             if ((!task.hasPlacement() || stopped) && task.getCheckpointError().equals(Checkpoints.LATE_STATE_ERROR)) {
                 changed.clearCheckpointError();
             }
-        } else if ((late || stopped) && Checkpoints.isLoss(status.getCheckpoint(), task.getCheckpoint())) {
+        } else if ((late || stopped)
+                && Checkpoints.isLoss(status.getCheckpoint(), task.getCheckpoint())
+                && recordLoss(changed, status)) {
             changed.setCheckpointError(Checkpoints.LATE_STATE_ERROR);
             markLocalReservation(task);
         }
@@ -94,6 +100,25 @@ public final class ResultRecorder {
         if (!changed.build().equals(task)) {
             writer.saveTask(changed);
         }
+    }
+
+    /** Returns false for a late result whose loss has been reported, which a restored host sends again. */
+    private boolean recordLoss(TaskRecord.Builder task, PlacementStatus status) {
+        long fencingToken = Checkpoints.getVersion(status.getCheckpoint()).getFencingToken();
+        if (status.getAttempt().getId() != 0
+                || fencingToken == 0
+                || !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            return true;
+        }
+        List<Long> tokens = List.copyOf(task.getLostStateFencingTokensList());
+        if (tokens.contains(fencingToken)) {
+            return false;
+        }
+        task.clearLostStateFencingTokens()
+                .addAllLostStateFencingTokens(
+                        tokens.subList(Math.max(0, tokens.size() + 1 - MAX_LOSS_COUNT), tokens.size()))
+                .addLostStateFencingTokens(fencingToken);
+        return true;
     }
 
     /** Shows a checkpoint error if the execution of {@code status} was confirmed before the stored or awaited state arrived. */

@@ -12,7 +12,6 @@ import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host is restored from a backup with a late result, whose loss its origin has reported since. */
 class RestoredLateResultTest extends AbstractCheckpointTest {
@@ -29,16 +28,41 @@ class RestoredLateResultTest extends AbstractCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: an origin does not record which late results it has reported as lost",
-            withExceptions = AssertionError.class)
     void originDoesNotReportTheLossAgain() throws IOException {
         backUpHostWithALateResult();
         long lossCount = countLossEvents();
+        SimulatedNode leader = city.getLeader(ORIGIN);
+        leader.restart(DiskState.INTACT);
+        city.advanceMillis(3000);
 
         restoreHost();
 
         assertThat(countLossEvents()).isEqualTo(lossCount);
+    }
+
+    @Test
+    void originReportsTheLossOfALaterExecution() {
+        backUpHostWithALateResult();
+        long lossCount = countLossEvents();
+        assertThat(city.offloadTask(ORIGIN, TASK).getSite()).isEqualTo(HOST);
+        city.advanceMillis(6000);
+        SimulatedNode worker = stopIsolatedWorker();
+
+        city.healCuts();
+        worker.restart(DiskState.INTACT);
+        city.advanceMillis(5000);
+
+        assertThat(countLossEvents()).isEqualTo(lossCount + 1);
+    }
+
+    private SimulatedNode stopIsolatedWorker() {
+        SimulatedNode worker = city.getNode(HOST, WORKER);
+        city.isolateNode(worker);
+        worker.shutDown(0);
+        city.advanceMillis(1500);
+        worker.kill();
+        city.advanceMillis(30_000);
+        return worker;
     }
 
     private void backUpHostWithALateResult() {
@@ -48,12 +72,7 @@ class RestoredLateResultTest extends AbstractCheckpointTest {
                 .addSite(createSiteWithOneWorker(HOST, 1)));
         submitTaskToHost();
         city.advanceMillis(6000);
-        SimulatedNode worker = city.getNode(HOST, WORKER);
-        city.isolateNode(worker);
-        worker.shutDown(0);
-        city.advanceMillis(1500);
-        worker.kill();
-        city.advanceMillis(30_000);
+        SimulatedNode worker = stopIsolatedWorker();
 
         FrameCapture releases = city.interceptFrames(isFrom(ORIGIN).and(hasMessage(SiteMessage::hasRelease)));
         city.healCuts();
