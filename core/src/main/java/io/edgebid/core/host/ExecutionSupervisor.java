@@ -384,6 +384,10 @@ public final class ExecutionSupervisor {
         Reservation reservation = builder.build();
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING
                 && reservation.getExecutionId() == 0) {
+            if (context.isReconciling() && !context.isLocal(reservation.getOrigin())) {
+                // The origin may still show it as ready, and is not told that it is gone until the reconciliation ends.
+                reportStatus(reservation);
+            }
             context.removeReservation(reservation);
             context.sendGone(reservation.getOrigin(), ReservationTable.toAttempt(reservation));
             return;

@@ -224,7 +224,7 @@ final class StatusReporter {
             return describeLostMachine(context, reservation.getMachine());
         }
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
-            return "";
+            return "site %s is stopping it".formatted(context.getSiteId());
         }
         if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
             return NotReadyReasons.MOVING;
