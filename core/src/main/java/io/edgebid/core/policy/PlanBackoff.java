@@ -1,6 +1,7 @@
 package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.proto.FailedRoomPlan;
@@ -80,6 +81,6 @@ final class PlanBackoff {
 
     private boolean isObsolete(String taskId, Failure failure) {
         TaskRecord task = context.getLedger().getTasks().findById(taskId);
-        return task == null || task.getEpoch() != failure.epoch();
+        return task == null || TaskTable.hasEnded(task) || task.getEpoch() != failure.epoch();
     }
 }

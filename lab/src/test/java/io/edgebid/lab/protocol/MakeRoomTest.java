@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
@@ -168,6 +170,21 @@ class MakeRoomTest extends AbstractProtocolTest {
 
         assertThat(listExecutionCounts().stream().mapToInt(count -> count).sum())
                 .isEqualTo(6);
+    }
+
+    @Test
+    void newTaskDoesNotInheritTheBackoffOfACancelledOneWithItsId() {
+        startPendingTaskBesideACappedSpare();
+        city.cancelTask(ORIGIN, TASK);
+        city.healCuts();
+        city.advanceMillis(8000);
+        SubmitTask.Builder submission =
+                SubmitTask.newBuilder().setSpec(createTightTask(TASK).setAcceleratorSlots(2));
+
+        assertPlaced(
+                sendRequest(ORIGIN, ClientRequest.newBuilder().setPutTask(submission))
+                        .getAnswer(),
+                ORIGIN);
     }
 
     @Test
