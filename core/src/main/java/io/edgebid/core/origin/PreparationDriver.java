@@ -76,7 +76,9 @@ public final class PreparationDriver {
             if (mayServe(status) || status.getNotReadyReason().equals(NotReadyReasons.MOVING)) {
                 outageCutoverNanos = Long.MAX_VALUE;
             } else {
-                boolean starting = status.getNotReadyReason().isEmpty();
+                // Without an execution, the task is about to restart, unless its host returns it.
+                boolean starting = status.getNotReadyReason().isEmpty()
+                        || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_CONFIRMED;
                 outageCutoverNanos = Math.min(outageCutoverNanos, nowNanos + (starting ? SOURCE_START_TIMEOUT : 0));
             }
         }
