@@ -16,3 +16,7 @@ Redacting each line as it is read would compare it with up to 1,500 texts, on th
 A server that prints a task's parameters 1,000 tasks after that task's end still reveals them.
 Keeping all would need unbounded memory, and the node cannot know what a server remembers. A `{secret:NAME}` is never evicted.
 `failureRevealsNoParametersThatAServerPrintsLongAfterTheirTask` is expected to fail.
+
+Two further options were considered, and not built. Omitting a server's text once any parameters have been evicted closes the leak, but takes the cause out of every failure
+of a busy server, which `failureRevealsNoParametersOfATaskThatHasOutlivedManyOthers` requires. Keeping a hash of each evicted text needs a search of every substring of
+the line, also unescaped, and only moves the limit.
