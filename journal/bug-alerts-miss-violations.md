@@ -13,7 +13,9 @@ Both rules compare totals.
 ## Fix
 
 Each node names the tasks that it has run for two scrapes, and `EdgebidTaskRunsTwice` counts each task's executions. A sum of hashes would need no series for each task, but never agrees between nodes under churn.
-A leader reports its history id, and `EdgebidLedgerReplaced` fires when that changes. A rollback of whole disks that nobody marks changes no id, so only the index can show it.
+A leader reports its history id, and `EdgebidLedgerReplaced` fires when that changes. An unmarked rollback of whole disks changed no id, even once the site had detected it, as a model that tested the operator's tools from outside found.
+The ledger now keeps the minimum term that the detection sets, and the metric adds it (`SiteStatisticsTest.historyIdChangesWithADetectedRollbackAndNotWithALongTerm`).
+That costs one field in a snapshot of format 5. The minimum term itself would have alerted at each long term. Only the index can show a rollback that no site reports.
 
 A model that tested from outside also found a false `EdgebidDuplicateExecutions`: one short task at an idle origin gave the window a single sample. The rule now fills in 0.
 

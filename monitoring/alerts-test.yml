@@ -101,7 +101,7 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {site: a, severity: critical, promise: P3}
-            exp_annotations: {summary: "Site a was restored or forcibly recovered, and may lack changes that it had committed."}
+            exp_annotations: {summary: "Site a was restored, forcibly recovered or rolled back, and may lack changes that it had committed."}
 
   - interval: 1m
     input_series:

@@ -109,7 +109,7 @@ groups:
         expr: max by (site) (changes(edgebid:site:last{name="edgebid_site_history_id"}[5m])) > 0
         labels: {severity: critical, promise: P3}
         annotations:
-          summary: "Site {{ $labels.site }} was restored or forcibly recovered, and may lack changes that it had committed."
+          summary: "Site {{ $labels.site }} was restored, forcibly recovered or rolled back, and may lack changes that it had committed."
 
       - alert: EdgebidAnswersLate
         expr: |

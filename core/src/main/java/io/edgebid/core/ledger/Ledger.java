@@ -80,6 +80,7 @@ public final class Ledger {
     private long groupNonce;
     private long recordCount;
     private boolean rollbackDetected;
+    private long rollbackTerm;
     private long changeCount;
     private boolean loading = true;
 
@@ -102,6 +103,7 @@ public final class Ledger {
         this.recordCount = counters.getRecordCount();
         this.lineage = new GroupLineage(counters);
         this.rollbackDetected = counters.getRollbackDetected();
+        this.rollbackTerm = counters.getRollbackTerm();
         this.changeCount = counters.getChangeCount();
     }
 
@@ -193,7 +195,12 @@ public final class Ledger {
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
             case PUT_COMMITTEE_STATE -> committeeState = record.getPutCommitteeState();
             case PUT_PROCESS_NODES -> processNodes = record.getPutProcessNodes();
-            case PUT_MINIMUM_TERM -> minimumTerm = record.getPutMinimumTerm();
+            case PUT_MINIMUM_TERM -> {
+                minimumTerm = record.getPutMinimumTerm();
+                if (rollbackDetected) {
+                    rollbackTerm = minimumTerm;
+                }
+            }
             case PUT_DEPARTURE ->
                 departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
             case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
@@ -235,6 +242,11 @@ public final class Ledger {
     /** See {@link GroupEpochs}. */
     public long getHistoryId() {
         return GroupEpochs.getHistoryId(groupEpoch);
+    }
+
+    /** Returns a number that changes with each rollback that another site reports, and 0 before the first. */
+    public long getRollbackTerm() {
+        return rollbackTerm;
     }
 
     /** Returns whether entries may have been lost, and no leader has yet waited out the executions that they named. */
@@ -424,6 +436,7 @@ public final class Ledger {
                 .setGroupNonce(groupNonce)
                 .setRecordCount(recordCount)
                 .setRollbackDetected(rollbackDetected)
+                .setRollbackTerm(rollbackTerm)
                 .setChangeCount(changeCount)
                 .setEventHorizon(events.getHorizon())
                 .setMinimumEpoch(tasks.getMinimumEpoch())

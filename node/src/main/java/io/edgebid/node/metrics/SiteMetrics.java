@@ -96,7 +96,7 @@ final class SiteMetrics {
                 SiteStatistics::changeCount);
         addGauge(
                 "history_id",
-                "Changes when the site continues from a backup or a forced recovery, and so may lack committed changes.",
+                "Changes when the site continues from a backup, a forced recovery or a detected rollback, and so may lack committed changes.",
                 SiteStatistics::historyId);
     }
 

@@ -84,7 +84,7 @@ public record SiteStatistics(
                 reservations.getHoldCount(),
                 measureOldestHoldAge(reservations, nowNanos),
                 ledger.getChangeCount(),
-                ledger.getHistoryId());
+                ledger.getHistoryId() + ledger.getRollbackTerm());
     }
 
     /** Counts the weights of each model server once. */

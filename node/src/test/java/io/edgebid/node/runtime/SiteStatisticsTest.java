@@ -16,6 +16,7 @@ import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Shows that a ledger that breaks a promise gives the values on which the alert rules fire. */
@@ -45,6 +46,21 @@ class SiteStatisticsTest {
         }
 
         assertThat(measureLedger(0).maxMemoryRatio()).isEqualTo(1.5);
+    }
+
+    @Test
+    void historyIdChangesWithADetectedRollbackAndNotWithALongTerm() {
+        Stream.of(
+                        LedgerRecord.newBuilder().setPutRollbackDetected(true),
+                        LedgerRecord.newBuilder().setPutMinimumTerm(700),
+                        LedgerRecord.newBuilder().setPutRollbackDetected(false),
+                        LedgerRecord.newBuilder().setPutMinimumTerm(701))
+                .forEach(record -> ledger.apply(record.build(), 0));
+
+        assertThat(List.of(ledger, ledger.copy(site)))
+                .map(replica -> SiteStatistics.measureLedger(SiteView.getDefaultInstance(), site, replica, 0)
+                        .historyId())
+                .containsExactly(700L, 700L);
     }
 
     @Test
