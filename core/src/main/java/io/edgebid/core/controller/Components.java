@@ -129,7 +129,7 @@ final class Components {
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin, statusRelay);
         releaseRelay = new ReleaseRelay(context, host, origin);
         planner = new MovePlanner(
-                context, peers, capacity, moves, origin.getDriver(), origin.getStateFetches(), claimSender);
+                context, peers, workers, capacity, moves, origin.getDriver(), origin.getStateFetches(), claimSender);
         evictions = new Evictions(context, peers, planner, supervisor);
         shedder = new Shedder(context, capacity, moves, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, moves, evictions);

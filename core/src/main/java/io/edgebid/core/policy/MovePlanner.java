@@ -3,6 +3,7 @@ package io.edgebid.core.policy;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
@@ -53,6 +54,7 @@ public final class MovePlanner {
 
     private final LeaderContext context;
     private final PeerTable peers;
+    private final WorkerLeases workers;
     private final MoveCoordinator moves;
     private final PreparationDriver preparations;
     private final StateFetches stateFetches;
@@ -82,6 +84,7 @@ public final class MovePlanner {
     public MovePlanner(
             LeaderContext context,
             PeerTable peers,
+            WorkerLeases workers,
             CapacityPolicy capacity,
             MoveCoordinator moves,
             PreparationDriver preparations,
@@ -89,6 +92,7 @@ public final class MovePlanner {
             ClaimSender claims) {
         this.context = context;
         this.peers = peers;
+        this.workers = workers;
         this.capacity = capacity;
         this.moves = moves;
         this.preparations = preparations;
@@ -117,7 +121,9 @@ public final class MovePlanner {
         if (canAdvanceCutover(task, eviction.getCause()) && preparations.advanceDeadline(task, cutoverNanos)) {
             return;
         }
-        RefusalReason refusalReason = findRefusalReason(task, eviction.getCause());
+        RefusalReason refusalReason = context.isLocal(host) && isShutdownEndingEveryLease(task)
+                ? RefusalReason.REFUSAL_REASON_NO_CAPACITY
+                : findRefusalReason(task, eviction.getCause());
         if (refusalReason == null) {
             moves.relocate(task, eviction.getCause(), cutoverNanos, refuse);
             if (computeAddedUplinkMbps(task, eviction.getCause()) > 0) {
@@ -136,6 +142,13 @@ public final class MovePlanner {
         return task.getPreparation().getSourceRunning()
                 && !(isUpdating(task)
                         && (cause == MoveCause.MOVE_CAUSE_WATERMARK || cause == MoveCause.MOVE_CAUSE_MAKE_ROOM));
+    }
+
+    /** Returns whether this site's shutdown ends the task's lease here, and no witness would renew one at another site. */
+    private boolean isShutdownEndingEveryLease(TaskRecord task) {
+        return (task.getSpec().getOriginLeaseRequired()
+                        || context.getDirectory().getSites().size() <= 2)
+                && workers.isShutdownEndingLeases(context.getSiteId());
     }
 
     private static boolean isUpdating(TaskRecord task) {
@@ -179,7 +192,7 @@ public final class MovePlanner {
                             nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
             boolean movable = task.hasPlacement()
                     ? isMovable(task, move.cause())
-                    : !moves.isMoving(taskId) && !stateFetches.isFetching(taskId);
+                    : !moves.isMoving(taskId) && !stateFetches.isFetching(taskId) && !isShutdownEndingEveryLease(task);
             if (dueNanos <= nowNanos && movable && moves.getMoveCount() >= MAX_MOVE_COUNT) {
                 nextQueuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, nowNanos));
             } else if (dueNanos <= nowNanos && movable) {
