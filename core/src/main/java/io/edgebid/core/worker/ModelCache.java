@@ -4,6 +4,7 @@ import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.MachineModels;
 import io.edgebid.core.proto.ModelInstruction;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * says or omits, it keeps each machine's tasks and models within its memory.
  */
 final class ModelCache {
-
-    /** The lists of further machines wait for the next heartbeat, so that a report fits in a frame. */
-    private static final int MAX_REPORT_BYTES = 64 << 10;
 
     private final TaskExecutor executor;
     private final ModelStore store;
@@ -141,7 +139,8 @@ final class ModelCache {
             }
         }
         List<MachineModels> changes = new ArrayList<>();
-        for (int sizeBytes = 0; !changedMachines.isEmpty() && sizeBytes < MAX_REPORT_BYTES; ) {
+        // The lists of further machines wait for the next heartbeat, so that a report fits in a frame.
+        for (int sizeBytes = 0; !changedMachines.isEmpty() && sizeBytes < WorkLimits.CHUNK_BYTES; ) {
             changes.add(describeMachine(changedMachines.removeFirst(), nowNanos));
             sizeBytes += FrameLimits.computeElementBytes(changes.getLast());
         }
