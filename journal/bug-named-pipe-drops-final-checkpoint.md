@@ -18,3 +18,6 @@ if a filter, or a process with a SIGTERM handler, has it open for writing only. 
 that talk through a pair of pipes, so that neither gets SIGTERM. A reader that holds a write end itself is no filter.
 `namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint` fails without this, and `readerOfANamedPipeThatNoStopWouldCloseGetsSigtermAtOnce` checks for false positives.
 A stop now first reads the link of each descriptor of the task's processes.
+
+**A regression of that, found by a model that read it.** In `ffmpeg ... f & task < f`, the wrapper script holds the read end too, and became a filter. Its task then got the end of
+its input and no SIGTERM. A pipe that its writer has opened no longer counts if a process with a handler reads it. `taskGetsSigtermIfItsWrapperHoldsThePipeThatItsProducerHasOpened` fails without that.

@@ -11,3 +11,9 @@ the broken pipe, before the timeout that would have set the error. `GracefulStop
 The first fix spared every process that reads a pipe and has no handler. A model that tested it found that a task which reads its assignment from a pipe, and takes
 SIGTERM with `sigtimedwait`, then got none and lost its final state. A filter is now spared only while its input is another process's standard output or error, and
 for a twentieth of the timeout after that. `taskThatHasReadAPipeToItsEndGetsSigterm` shows it. Such a task gets its signal 0.5 s later than before.
+
+**Still open: a filter with a handler.** A model that tested the clients noticed it by reading. In `task | java Logger`, the JVM has a SIGTERM handler, so it gets the signal with the task
+and exits before the final state, without an error. The node sees the same in `producer | java Task`, whose task reports its final state only in that handler. Sparing the reader
+would give that task the end of its input instead, and lose its state, so it was not built. Such a filter must ignore SIGTERM. `ProcessStopTest.filterWithAHandlerPassesOnTheFinalCheckpoint` is expected to fail.
+Behind a wrapper, as in `producer | (task; exit)`, the choice is the opposite one: the wrapper counts as a filter, so the task gets the end of its input first, and must report its state
+then too (`wrappedTaskThatReadsAProducerReportsItsFinalCheckpoint`, expected to fail). Signalling it would lose the state in `task | (java Logger; exit)`.

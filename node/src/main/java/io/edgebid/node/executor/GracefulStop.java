@@ -129,9 +129,23 @@ final class GracefulStop {
         int readerCount;
         do {
             readerCount = namedPipeDescriptorsByReader.size();
-            NamedPipes.findReaders(processes, this::canWriteFinalState)
+            NamedPipes.findReaders(processes, findOpenedOutputPipes(processes))
                     .forEach(namedPipeDescriptorsByReader::putIfAbsent);
         } while (namedPipeDescriptorsByReader.size() > readerCount);
+    }
+
+    /** Leaves out a pipe that a process with a handler reads. If its wrapper were a filter, it would get no SIGTERM. */
+    private Set<String> findOpenedOutputPipes(List<ProcessHandle> processes) {
+        return processes.stream()
+                .filter(this::canWriteFinalState)
+                .flatMap(NamedPipes::streamWriteOnlyPipes)
+                .distinct()
+                .filter(pipe -> processes.stream()
+                        .filter(process -> containsSigterm(process, HANDLED_SIGNALS))
+                        .allMatch(process -> NamedPipes.streamInputDescriptors(process, Set.of(pipe))
+                                .findAny()
+                                .isEmpty()))
+                .collect(Collectors.toSet());
     }
 
     /** SIGTERM ends any other process at once. */

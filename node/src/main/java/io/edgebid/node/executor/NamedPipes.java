@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the processes of a task that read another one's output through a named pipe. */
@@ -27,11 +26,10 @@ final class NamedPipes {
     /**
      * Returns the descriptor from which each such process reads.
      *
-     * @param hasOtherOutputs whether the pipes that a process has opened count, besides its standard output and error
+     * @param otherPipes those that count besides each standard output and error
      */
-    static Map<ProcessHandle, Integer> findReaders(
-            List<ProcessHandle> processes, Predicate<ProcessHandle> hasOtherOutputs) {
-        Set<String> pipes = new HashSet<>();
+    static Map<ProcessHandle, Integer> findReaders(List<ProcessHandle> processes, Set<String> otherPipes) {
+        Set<String> pipes = new HashSet<>(otherPipes);
         for (ProcessHandle process : processes) {
             for (int descriptor : List.of(1, 2)) {
                 String target = GracefulStop.readDescriptor(process, descriptor);
@@ -39,22 +37,24 @@ final class NamedPipes {
                     pipes.add(target);
                 }
             }
-            if (hasOtherOutputs.test(process)) {
-                streamWriteOnlyPipes(process).forEach(pipes::add);
-            }
         }
         if (pipes.isEmpty()) {
             return Map.of();
         }
         Map<ProcessHandle, Integer> descriptorsByReader = new HashMap<>();
         for (ProcessHandle process : processes) {
-            streamDescriptors(process)
-                    .filter(descriptor -> pipes.contains(GracefulStop.readDescriptor(process, descriptor))
-                            && isInput(process, descriptor))
+            streamInputDescriptors(process, pipes)
                     .findFirst()
                     .ifPresent(descriptor -> descriptorsByReader.put(process, descriptor));
         }
         return descriptorsByReader;
+    }
+
+    /** Returns the descriptors from which {@code process} reads one of {@code pipes}. */
+    static Stream<Integer> streamInputDescriptors(ProcessHandle process, Set<String> pipes) {
+        return streamDescriptors(process)
+                .filter(descriptor -> pipes.contains(GracefulStop.readDescriptor(process, descriptor))
+                        && isInput(process, descriptor));
     }
 
     static Stream<String> streamWriteOnlyPipes(ProcessHandle process) {

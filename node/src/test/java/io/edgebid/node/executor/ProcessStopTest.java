@@ -215,6 +215,43 @@ class ProcessStopTest {
                 Map.of("stop_timeout_ms", 10_000), Map.of("slow", "mkfifo slow; cat slow & sh writer.sh slow 6"));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a filter with a SIGTERM handler is taken for a task that reads a producer",
+            withExceptions = AssertionError.class)
+    void filterWithAHandlerPassesOnTheFinalCheckpoint() throws Exception {
+        String filter = "sh -c 'trap exit TERM; while read -r line; do echo \"$line\"; done'";
+
+        assertFinalCheckpoints(Map.of(), Map.of("handler", "sh task.sh 3 | " + filter));
+    }
+
+    @Test
+    void taskGetsSigtermIfItsWrapperHoldsThePipeThatItsProducerHasOpened() throws Exception {
+        Files.writeString(directory.resolve("producer.sh"), """
+                trap 'sleep 3; exit' TERM
+                exec 3> frames
+                sleep 600 3>&- & wait
+                """);
+        Files.writeString(
+                directory.resolve("consumer.sh"),
+                "trap 'echo edgebid:checkpoint final; exit' TERM; echo edgebid:ready; read frame");
+
+        assertFinalCheckpoints(
+                Map.of(), Map.of("wrapped", "mkfifo frames; sh producer.sh & exec < frames; sh consumer.sh; exit"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a wrapper that reads a pipe is taken for a filter, so its task gets no SIGTERM",
+            withExceptions = AssertionError.class)
+    void wrappedTaskThatReadsAProducerReportsItsFinalCheckpoint() throws Exception {
+        Files.writeString(
+                directory.resolve("consumer.sh"),
+                "trap 'echo edgebid:checkpoint final; exit' TERM; echo edgebid:ready; read frame");
+
+        assertFinalCheckpoints(Map.of(), Map.of("wrapped", "sleep 600 | (sh consumer.sh; exit)"));
+    }
+
     /** As filters, they would wait for each other or for themselves, for longer than the test waits. */
     @Test
     void readerOfANamedPipeThatNoStopWouldCloseGetsSigtermAtOnce() throws Exception {
