@@ -33,7 +33,7 @@ public final class Checkpoints {
     private static final long RUNNING_TIME_INTERVAL_MS = 7000;
 
     /** A late state that is more executions behind than this counts as lost, although it may have been used. */
-    private static final int MAX_VERSION_COUNT = 4;
+    public static final int MAX_VERSION_COUNT = 4;
 
     private static final Comparator<StateVersion> VERSION_ORDER =
             Comparator.comparingLong(StateVersion::getFencingToken).thenComparingLong(StateVersion::getElapsedMs);

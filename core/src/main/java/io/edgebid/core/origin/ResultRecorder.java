@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the states that reach an origin late or through a witness. An epoch identifies their placement, even once that is gone. */
 public final class ResultRecorder {
-    /** Bounds the record. An earlier loss that a host repeats is reported again. */
-    private static final int MAX_LOSS_COUNT = 4;
-
     private final LeaderContext context;
     private final TaskWriter writer;
     private final TaskTable tasks;
@@ -114,9 +111,10 @@ public final class ResultRecorder {
         if (tokens.contains(fencingToken)) {
             return false;
         }
+        // It covers as many executions as a checkpoint's versions do. An earlier loss is reported again.
+        int firstIndex = Math.max(0, tokens.size() + 1 - Checkpoints.MAX_VERSION_COUNT);
         task.clearLostStateFencingTokens()
-                .addAllLostStateFencingTokens(
-                        tokens.subList(Math.max(0, tokens.size() + 1 - MAX_LOSS_COUNT), tokens.size()))
+                .addAllLostStateFencingTokens(tokens.subList(firstIndex, tokens.size()))
                 .addLostStateFencingTokens(fencingToken);
         return true;
     }
