@@ -21,3 +21,5 @@ A stop now first reads the link of each descriptor of the task's processes.
 
 **A regression of that, found by a model that read it.** In `ffmpeg ... f & task < f`, the wrapper script holds the read end too, and became a filter. Its task then got the end of
 its input and no SIGTERM. A pipe that its writer has opened no longer counts if a process with a handler reads it. `taskGetsSigtermIfItsWrapperHoldsThePipeThatItsProducerHasOpened` fails without that.
+A reader without a handler, whose writer ran in a restart loop below it, also took 5.5 s to move instead of 0.5 s. A filter's child now gets SIGTERM at once if any of its descendants is the writer
+(the case `grandparent`).

@@ -159,10 +159,12 @@ final class GracefulStop {
                 continue;
             }
             if (isFilter(process)) {
-                // It may be the parent of its writer, which would never become an orphan.
+                // It may be an ancestor of its writer, which would never become an orphan.
                 String input = readInput(process);
                 terminateOutermost(ChildProcesses.listChildren(process).stream()
-                        .filter(child -> streamOutputs(child).anyMatch(input::equals))
+                        .filter(child -> Stream.concat(Stream.of(child), ChildProcesses.streamDescendants(child))
+                                .flatMap(GracefulStop::streamOutputs)
+                                .anyMatch(input::equals))
                         .toList());
             } else {
                 // Before the signal, since a handler may ignore further ones while it forwards the first.

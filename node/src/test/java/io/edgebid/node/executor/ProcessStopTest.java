@@ -210,6 +210,7 @@ class ProcessStopTest {
                         "tee", "mkfifo copy; cat copy & sh task.sh 2 | tee copy > /dev/null",
                         "chain", "mkfifo in out; cat out & tee out < in > /dev/null & sh task.sh 2 > in",
                         "task", "mkfifo sibling; cat sibling & sh writer.sh sibling 2",
+                        "grandparent", "mkfifo loop; while true; do sh writer.sh loop 2; done & exec cat loop",
                         "parent", "mkfifo parent; sh writer.sh parent 2 & exec cat parent"));
         assertFinalCheckpoints(
                 Map.of("stop_timeout_ms", 10_000), Map.of("slow", "mkfifo slow; cat slow & sh writer.sh slow 6"));
