@@ -17,3 +17,4 @@ and exits before the final state, without an error. The node sees the same in `p
 would give that task the end of its input instead, and lose its state, so it was not built. Such a filter must ignore SIGTERM. `ProcessStopTest.filterWithAHandlerPassesOnTheFinalCheckpoint` is expected to fail.
 Behind a wrapper, as in `producer | (task; exit)`, the choice is the opposite one: the wrapper counts as a filter, so the task gets the end of its input first, and must report its state
 then too (`wrappedTaskThatReadsAProducerReportsItsFinalCheckpoint`, expected to fail). Signalling it would lose the state in `task | (java Logger; exit)`.
+A tester showed the same loss for `producer f & ./run.sh < f`, where the task is one level deeper than its producer, and so gets its SIGTERM one poll later.

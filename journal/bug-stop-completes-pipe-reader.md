@@ -39,3 +39,11 @@ exit statuses and output, in the same order. Any rule that completes the first t
 | Read what A writes | The node would take those bytes from B, or need `ptrace` |
 
 Only the task could tell the two apart, with a new report. Running again costs the work since the last checkpoint, and a false completion costs the task.
+
+## Two more shapes, found by a model that tested the fix from outside
+
+A parent that fed its child through a pseudo-terminal counted as a wrapper. Its `ptmx` descriptor now counts as a pipe. `stopOfAParentThatWritesToATerminalDoesNotCompleteItsChild` fails without that.
+
+**Still open.** If the command feeds a child and crashes, that child can report `edgebid:completed` at the end of its input before the kernel kills it (`crashOfAProducerDoesNotCompleteItsConsumer`, expected to fail).
+The report reaches the node before the exit status does. Ignoring it after any nonzero status was not built: the node's own stop after a true completion also gives one.
+If such a command exits with 0, its child [has 2 s](bug-exit-drops-last-reports.md) to report that, as it would in `producer | task`.

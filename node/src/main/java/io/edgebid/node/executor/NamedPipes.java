@@ -66,11 +66,11 @@ final class NamedPipes {
                 .map(descriptor -> GracefulStop.readDescriptor(process, descriptor));
     }
 
-    /** Includes anonymous pipes. */
+    /** Includes anonymous pipes and the masters of pseudo-terminals. */
     static Stream<String> streamPipesAndSockets(ProcessHandle process) {
         return streamDescriptors(process)
                 .filter(descriptor ->
-                        GracefulStop.readDescriptor(process, descriptor).startsWith("socket:")
+                        GracefulStop.readDescriptor(process, descriptor).matches("socket:.*|/dev/(pts/)?ptmx")
                                 || isPipe(getDescriptorPath(process, descriptor)))
                 .map(descriptor -> GracefulStop.readDescriptor(process, descriptor));
     }

@@ -131,6 +131,38 @@ class ProcessStopTest {
     }
 
     @Test
+    void stopOfAParentThatWritesToATerminalDoesNotCompleteItsChild() throws Exception {
+        Prerequisites.requireProgram("python3");
+        Files.writeString(directory.resolve("terminal.py"), """
+                import os, signal, subprocess
+                producer_end, consumer_end = os.openpty()
+                signal.signal(signal.SIGTERM, lambda *_: os.close(producer_end))
+                os.write(producer_end, b'frame\\n')
+                script = 'read frame; echo edgebid:ready; read frame; echo edgebid:completed'
+                subprocess.run(['sh', '-c', script], stdin=consumer_end)
+                """);
+
+        try (ProcessWorker worker = startWorker(Map.of(), Map.of("terminal", "exec python3 terminal.py"))) {
+            assertThat(stopTask(worker.startTask("terminal")).getPhase())
+                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_STOPPED);
+        }
+    }
+
+    /** The wait stands for the time between the command's exit and the kernel's kill of its child. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: the node learns of a crash only after the reports that it causes",
+            withExceptions = AssertionError.class)
+    void crashOfAProducerDoesNotCompleteItsConsumer() throws Exception {
+        String script = "mkfifo frames; (cat frames; echo edgebid:completed) & : > frames; wait; exit 1";
+
+        try (ProcessWorker worker = startWorker(Map.of(), Map.of("crash", script))) {
+            assertThat(worker.startTask("crash").waitUntilEnded().getPhase())
+                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_FAILED);
+        }
+    }
+
+    @Test
     void filterFinishesItsInputAfterTheCommandHasExited() throws Exception {
         Prerequisites.requireProgram("bash");
         String filter = "sh -c 'echo edgebid:ready; reports=$(cat); sleep 0.1; echo \"$reports\"'";
