@@ -226,12 +226,14 @@ public final class MoveRequests {
         boolean placed = task.hasPlacement()
                 && Placements.getSpecAt(task, placement).equals(Placements.getDeclaredSpec(task))
                 && (target == null || Placements.isAtTarget(placement, target));
+        boolean stopping = MoveState.of(task) instanceof MoveState.CuttingOver
+                || (other != null && other.getState() instanceof Suspending);
         // An update whose request is still open may yet change the spec, or change it back.
         if ((other != null && other.isUpdate() && other.request != null)
                 || (task.hasPreviousSpec() && task.hasRequest())
                 || (task.getPreparation().getWinner().hasSpec()
                         && task.getPreparation().hasRequest())
-                || !(updating ? placed : isRunning(task))) {
+                || !(updating ? placed : isRunning(task) && !stopping)) {
             requests.answer(
                     request,
                     Replies.createRefusal(task.getSpec(), RefusalReason.REFUSAL_REASON_TASK_BUSY, 0, List.of()));

@@ -157,6 +157,21 @@ class TrueAnswerTest extends AbstractUpdateTest {
         awaitReady(TASK);
     }
 
+    /** The offload is decided after 1 s of the stop. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1500})
+    void unchangedPutIsNotStartedWhileAMoveStopsItsTask(int putDelayMillis) {
+        startTaskAtOrigin(/* stopMillis= */ 3000);
+        awaitReady(TASK);
+        var offload = startOffload(TASK, /* maxPreparationMillis= */ 0);
+        city.advanceMillis(putDelayMillis);
+
+        assertRefused(putTask(createTask(TASK)), RefusalReason.REFUSAL_REASON_TASK_BUSY);
+
+        awaitMove(city.awaitAnswer(offload), HOST);
+        assertPlaced(putTask(createTask(TASK)), HOST);
+    }
+
     @Test
     void unchangedPutIsNotStartedForAnExecutionThatEndedInAnOutageOfItsOrigin() {
         startReadyTaskAt(HOST, createTask(TASK));
