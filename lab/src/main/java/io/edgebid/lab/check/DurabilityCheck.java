@@ -30,9 +30,6 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
     /** A leader hears within this time that a worker has loaded a model. */
     private static final long MAX_MODEL_REPORT_US = 500_000;
 
-    /** An origin waits at least this long for a bidder's reply. */
-    private static final long MIN_REPLY_TIMEOUT_US = 200_000;
-
     void checkRun() {
         run.getRecord().ledgers().forEach(this::checkLogOrder);
         for (TaskTimeline task : run.getTasks()) {
@@ -131,7 +128,6 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                 || run.hasLargeCheckpoint(task.id())
                                 || wasSlowToStop(task, origin, host, wait)))
                 && !run.isDisrupted(origin, host, wait)
-                && !hasLostEarlierBidder(task, origin, host, wait)
                 && !mayLearnOfCompletion(task, origin, wait)
                 && !run.getDeclarations().hasReload(origin, host, wait)) {
             violations.accept(Rule.NOT_STARTED_WITHOUT_FAULT.createViolation(
@@ -159,22 +155,6 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                                                 && wait.contains(source.stopUs())))))
                         .isPresent()
                 && !canServeAtOnce(task, host, wait);
-    }
-
-    /** Returns whether the origin waited for a site that had bid and was then cut off, before it asked {@code host}. */
-    private boolean hasLostEarlierBidder(TaskTimeline task, String origin, String host, Interval wait) {
-        List<Reservation> holds = task.reservations().stream()
-                .filter(hold -> hold.isHold() && wait.contains(hold.getStartUs()))
-                .toList();
-        long hostBidUs = holds.stream()
-                .filter(hold -> hold.site().equals(host))
-                .mapToLong(Reservation::getStartUs)
-                .min()
-                .orElse(wait.startUs());
-        return holds.stream()
-                .anyMatch(lost -> lost.getStartUs() + MIN_REPLY_TIMEOUT_US <= hostBidUs
-                        && run.getFaults().listDisconnections(origin, lost.site()).stream()
-                                .anyMatch(cut -> cut.overlaps(new Interval(lost.getStartUs(), hostBidUs))));
     }
 
     /** A completion that a fault kept from the origin ends the task's rerun on arrival, and with it a move of that rerun. */

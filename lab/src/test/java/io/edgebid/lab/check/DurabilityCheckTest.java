@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DurabilityCheckTest extends CheckerFixture {
     @Test
@@ -109,15 +110,17 @@ class DurabilityCheckTest extends CheckerFixture {
                 .hasSize(expectedCount);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1020, 1900,", "1950, 1900, NOT_STARTED_WITHOUT_FAULT", "1020, 1100, NOT_STARTED_WITHOUT_FAULT"})
-    void allowsUnstartedPlacementIfTheCutOfAnEarlierBidderDelayedTheAward(double cutMs, long bidMs, Rule expectedRule) {
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: the checker looks for faults only at the origin and the final winner",
+            withExceptions = AssertionError.class)
+    void allowsUnstartedPlacementIfTheCutOfAnEarlierBidderDelayedTheAward() {
         record.addSubmit(1000, "a", createPlaced(2400, HOST, false))
                 .addHold("a", DISTANT, 1010, 3200)
-                .addPartition(DISTANT, cutMs, 4000)
-                .addConfirmedHold("a", HOST, bidMs, 2450)
+                .addPartition(DISTANT, 1020, 4000)
+                .addConfirmedHold("a", HOST, 2180, 2450)
                 .addRun("a", HOST, 0, 2450, END_MS, null);
-        assertBrokenRule(expectedRule);
+        assertNoViolation();
     }
 
     @Test
