@@ -1,4 +1,4 @@
-# A recall of a loading task waited for another move's preparation
+# A recall of a loading task waited for another move's preparation (open)
 
 **Found by** a model that read its own fix for [a refused request that dropped a winner](bug-refused-request-drops-winner.md). It was then reproduced in the simulator.
 
@@ -6,9 +6,7 @@
 
 **Cause.** Taking over a winner did not ask whether the task has results that a stop would interrupt.
 
-**Fix.** It applies the same test as a new offload or recall, and otherwise cuts over at once.
-A first draft also cut over if the winner had loaded the model. That would stop a working task for a preparation that is still running, so it is left out.
+**What was tried.** The recall cut over at once if the origin had no report of readiness. A model that tested that fix from outside found that it stopped a task that had just become ready, which then had no results for 6 s.
+That is worse than the late start, so it is undone. A fix needs [the host's decision](bug-ready-task-moves-before-its-report.md) for a cutover too.
 
-**Test.** `WorkingSourceTest.recallThatTakesOverThePreparationOfALoadingTaskStartsAtOnce`.
-
-**Cost.** None known.
+**Test.** `WorkingSourceTest.recallThatTakesOverThePreparationOfALoadingTaskStartsAtOnce`, expected to fail.

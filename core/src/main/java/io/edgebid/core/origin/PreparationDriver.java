@@ -163,10 +163,9 @@ public final class PreparationDriver {
     void adoptWinner(TaskRecord task, Placement winner, OpenRequest request, long cutoverNanos) {
         TaskRecord.Builder adopted = task.toBuilder();
         adopted.getPreparationBuilder().setWinner(winner).setRequest(request);
-        boolean serving = mayServe(task, /* startExpected= */ true);
-        if (!serving || cutoverNanos <= context.getNowNanos()) {
+        if (cutoverNanos <= context.getNowNanos()) {
             // The start answers the request, as for any move without a preparation.
-            preparations.startCutover(preparations.saveDeadline(adopted, cutoverNanos), /* forced= */ serving);
+            preparations.startCutover(preparations.saveDeadline(adopted, cutoverNanos), /* forced= */ true);
         } else {
             TaskRecord preparing =
                     preparations.saveDeadline(preparations.answerPlaced(adopted, Start.PREPARING), cutoverNanos);

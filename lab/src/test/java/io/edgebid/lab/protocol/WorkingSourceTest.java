@@ -176,6 +176,9 @@ class WorkingSourceTest extends AbstractUpdateTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Known issue: a recall that takes over a preparation waits for it, even if its task is loading",
+            withExceptions = AssertionError.class)
     void recallThatTakesOverThePreparationOfALoadingTaskStartsAtOnce() {
         startReadyTask(createChat(), HOST);
         assertPreparing(city.awaitAnswer(startOffload(TASK, 1000)), HOST);
@@ -184,7 +187,10 @@ class WorkingSourceTest extends AbstractUpdateTest {
         city.advanceMillis(2000);
         assertThat(getTask().getMove().getSourceRunning()).isTrue();
 
-        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+        Answer answer = city.recallTask(ORIGIN, TASK);
+        city.advanceMillis(40_000);
+
+        assertPlaced(answer, ORIGIN);
     }
 
     @ParameterizedTest
