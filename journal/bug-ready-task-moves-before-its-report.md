@@ -9,6 +9,10 @@
 **Fix.** The host knows, so it decides. A suspend says if the origin has skipped the preparation for that reason (`unless_ready`). A host whose task is ready keeps it running and replies with its status. The origin then has the same winner prepare it.
 Reporting each readiness at once would add a message to every placement, and still leave a window of one trip.
 
+**A regression, found by a model that tested the fix from outside.** If a cut lost that suspend, the origin [decided the move](bug-refused-request-restarts-task.md) after 1 s, and then stopped the task whether it was ready or not.
+While the host is silent, that decision now begins a preparation (`updateDuringACutThatHidesTheFirstReadinessIsPrepared`). By reading, a failover of the origin before the host's reply still stops the task unprepared,
+and the loss of that winner before it commits can still refuse a request whose task has stopped.
+
 **Tests.** `WorkingSourceTest.moveOfATaskThatHasJustBecomeReadyIsPrepared`. `HandoverTest` had relied on the bug for one offload, which now asks for no preparation.
 On real processes, the longest time without results of 10 tasks is now 0.0 s for the defective `PUT`, and 0.1 s for the recall.
 

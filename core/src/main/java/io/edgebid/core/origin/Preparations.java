@@ -56,6 +56,10 @@ final class Preparations {
         return context.getLedger().hasFormat(Formats.RELEASE_0_3);
     }
 
+    boolean isHostSilent(TaskRecord task) {
+        return hosts.isSilent(task.getPlacement().getSite());
+    }
+
     /** Commits the decision for a task that is still stopping. {@link RequestTimer} answers an {@code early} one. */
     void commitWinner(TaskRecord task, Placement winner, @Nullable OpenRequest request, boolean early) {
         hosts.instructHost(writer.saveTask(

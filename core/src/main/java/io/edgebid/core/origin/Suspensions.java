@@ -252,6 +252,14 @@ final class Suspensions {
                 || !origin.getPreparations().canCommitWinner()) {
             return false;
         }
+        if (move.skippedPreparation != null
+                && origin.getPreparations().isHostSilent(task)
+                && origin.getPreparations().canKeepRunning(task, winner)) {
+            // The task may have become ready. If it has stopped instead, that status begins the cutover.
+            moves.accept(move, new Preparing(winner), winner);
+            origin.getDriver().start(task, winner, move.describeRequest(), move.cutoverNanos);
+            return true;
+        }
         moves.accept(move, new CuttingOver(winner), winner);
         origin.getPreparations().commitWinner(task, winner, move.describeRequest(), early);
         return true;

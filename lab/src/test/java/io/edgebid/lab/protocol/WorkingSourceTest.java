@@ -207,6 +207,18 @@ class WorkingSourceTest extends AbstractUpdateTest {
     }
 
     @Test
+    void updateDuringACutThatHidesTheFirstReadinessIsPrepared() {
+        startLoadingGuest();
+        city.runUntil(() -> city.listExecutions(TASK).getFirst().wasReady(), 2 * CAMERA_LOAD_MILLIS);
+        city.cutLink(ORIGIN, HOST);
+
+        assertPreparing(putTask(createCamera().setModel("other")), ORIGIN);
+        city.healCuts();
+
+        assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+    }
+
+    @Test
     void updateOfATaskThatIsStillLoadingStartsAtOnce() {
         startLoadingGuest();
 
