@@ -26,3 +26,9 @@
 A request for a task whose host has just been cut off is now placed, and its winner keeps the capacity until the host answers or its lease is over.
 
 **Limits.** A new leader needs ledger format 5, and ignores the field after a restore. A request is still refused after the stop if its task ends, or if the final state is too large for a winner of release 0.2.0.
+
+## Open: a task without a source
+
+A model that tested the fix from outside still got a refusal after a restart of the whole origin, for 4 of 31 requests, against 12 of 12 before. If the host has given the task up, it reaches its winner without a `source`,
+which `Origin.handleGone` takes for a task that has not stopped. Never refusing there should fix it, but that is not tested, and not built.
+`OrphanedHoldTest.updateThatHasStoppedItsTaskIsNotRefusedAfterARestartOfTheWholeOrigin` is expected to fail.

@@ -20,9 +20,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault occurs while a task stops for a move to the last free slot. The move's request is no longer refused. */
 class OrphanedHoldTest extends AbstractLongStopTest {
+    private static final class RefusedRequestException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        RefusedRequestException() {
+            super("the request was refused, and has stopped its task");
+        }
+    }
+
     @Test
     void updateIsNotRefusedForItsOwnHoldAtTheOrigin() {
         startTask(2, 0);
@@ -123,6 +132,40 @@ class OrphanedHoldTest extends AbstractLongStopTest {
         city.getNode(ORIGIN, 0).resume();
 
         assertOwedOffloadCompletes(city.awaitAnswer(reply));
+    }
+
+    /** The host gives the stopped task up during the outage, so the task reaches its winner without a source. */
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: an expired hold refuses a request whose task has no source to resume at",
+            withExceptions = RefusedRequestException.class)
+    void updateThatHasStoppedItsTaskIsNotRefusedAfterARestartOfTheWholeOrigin() {
+        startCity(
+                CityFixture.builder()
+                        .addSite(ORIGIN, 3, 0)
+                        .addSite(createSiteWithOneWorker(HOST, 1))
+                        .addSite(createSiteWithOneWorker(SPARE, 1)),
+                /* stopMillis= */ 500);
+        assertPlaced(submitTaskToHost(), HOST);
+        FrameCapture prepares = city.interceptFrames(hasMessage(message -> message.hasPrepare()));
+        ClientRequest.Builder request = ClientRequest.newBuilder()
+                .setIdempotencyKey("update")
+                .setPutTask(SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(SPARE));
+        var _ = city.startRequest(ORIGIN, request);
+        city.advanceMillis(300);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::kill);
+        city.advanceMillis(15_000);
+        restartSite(ORIGIN);
+        city.advanceMillis(8000);
+        prepares.stopCapture();
+
+        Answer answer = sendRequest(ORIGIN, request).getAnswer();
+        city.advanceMillis(8000);
+
+        assertThat(city.listExecutions(TASK)).hasSizeGreaterThan(1);
+        if (answer.getOutcome() == Outcome.OUTCOME_REFUSED) {
+            throw new RefusedRequestException();
+        }
     }
 
     private void assertOwedOffloadCompletes(Answer answer) {
