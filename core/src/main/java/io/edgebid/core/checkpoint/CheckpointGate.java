@@ -118,7 +118,10 @@ public final class CheckpointGate {
                     () -> {
                         delays.recordCopy(reported, reportNanos);
                         origin.getStateFetches().recordArrival(reported);
-                        moves.handleStatus(site, reported, /* stale= */ true);
+                        fallbacks.replaceRemoteState(
+                                attempt.getTaskId(),
+                                reported.getCheckpoint(),
+                                () -> moves.handleStatus(site, reported, /* stale= */ true));
                     });
         }
         if (needed && (stopped || !current)) {
@@ -203,7 +206,7 @@ public final class CheckpointGate {
                     new Source(context.getSiteId(), List.of(node)),
                     () -> {
                         storeDelays.recordStored(status.getExecutionId(), reportNanos);
-                        fallbacks.replaceState(
+                        fallbacks.replaceLocalState(
                                 reservation.getHoldId(),
                                 checkpoint,
                                 () -> supervisor.handleStoredStatus(status, running));

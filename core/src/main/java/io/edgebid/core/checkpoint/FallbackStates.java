@@ -24,17 +24,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps each voter's disk a usable backup while it is too slow for the large states of the site's own tasks. The task's
  * record then also names an earlier state that every voter has, and these are renewed one at a time, at that disk's rate.
- * A task at another site needs none, since its host has its state.
  */
 public final class FallbackStates {
-    private record Copy(long id, long holdId, Checkpoint checkpoint, Set<Integer> holders) {}
+    /** A later task can have the same id. */
+    private record TaskKey(String taskId, long firstEpoch) {}
+
+    private record Copy(long id, TaskKey key, Checkpoint checkpoint, Set<Integer> holders) {}
 
     private final LeaderContext context;
     private final Quorum quorum;
     private final WorkerLeases workers;
     private final BlobReplicator replicator;
     private final Origin origin;
-    private final SequencedSet<Long> waitingHoldIds = new LinkedHashSet<>();
+    private final SequencedSet<TaskKey> waitingKeys = new LinkedHashSet<>();
     private @Nullable Copy copy;
     private long sentNanos = Timing.NEVER;
 
@@ -48,18 +50,36 @@ public final class FallbackStates {
     }
 
     /** Runs {@code store}, which may replace the state of the reservation by {@code stored}. */
-    void replaceState(long holdId, Checkpoint stored, Runnable store) {
-        Checkpoint previous = getCheckpoint(holdId);
-        if (!replicator.isOnAllVoters(stored.getBlob()) && findTask(holdId) != null) {
-            waitingHoldIds.add(holdId);
+    void replaceLocalState(long holdId, Checkpoint stored, Runnable store) {
+        Reservation reservation = context.getLedger().getReservations().findByHoldId(holdId);
+        TaskRecord task = reservation == null || !context.isLocal(reservation.getOrigin())
+                ? null
+                : context.getLedger().getTasks().findById(reservation.getSpec().getId());
+        replaceState(task != null && task.getPlacement().getHoldId() == holdId ? task : null, stored, store);
+    }
+
+    /** The same for the origin's copy of the state of a task at another site. */
+    void replaceRemoteState(String taskId, Checkpoint stored, Runnable store) {
+        replaceState(context.getLedger().getTasks().findById(taskId), stored, store);
+    }
+
+    private void replaceState(@Nullable TaskRecord task, Checkpoint stored, Runnable store) {
+        if (task == null || !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            store.run();
+            return;
+        }
+        TaskKey key = new TaskKey(task.getSpec().getId(), task.getFirstEpoch());
+        Checkpoint previous = getCheckpoint(key);
+        if (!replicator.isOnAllVoters(stored.getBlob())) {
+            waitingKeys.add(key);
             if (replicator.isOnAllVoters(previous.getBlob())) {
-                saveFallback(holdId, previous);
+                saveFallback(key, previous);
             }
         }
         store.run();
-        if (replicator.isOnAllVoters(getCheckpoint(holdId).getBlob())) {
-            waitingHoldIds.remove(holdId);
-            saveFallback(holdId, null);
+        if (replicator.isOnAllVoters(getCheckpoint(key).getBlob())) {
+            waitingKeys.remove(key);
+            saveFallback(key, null);
         }
     }
 
@@ -68,7 +88,7 @@ public final class FallbackStates {
             if (result.getStored()) {
                 copy.holders().add(node);
             } else {
-                waitingHoldIds.add(copy.holdId());
+                waitingKeys.add(copy.key());
                 copy = null;
             }
         }
@@ -79,14 +99,14 @@ public final class FallbackStates {
                 quorum.getVoters().stream().filter(workers::isReporting).toList();
         if (copy != null && copy.holders().containsAll(voters)) {
             boolean required =
-                    !replicator.isOnAllVoters(getCheckpoint(copy.holdId()).getBlob());
-            saveFallback(copy.holdId(), required ? copy.checkpoint() : null);
+                    !replicator.isOnAllVoters(getCheckpoint(copy.key()).getBlob());
+            saveFallback(copy.key(), required ? copy.checkpoint() : null);
             copy = null;
         }
-        while (copy == null && !waitingHoldIds.isEmpty()) {
-            long holdId = waitingHoldIds.removeFirst();
-            if (getCheckpoint(holdId).hasBlob()) {
-                copy = new Copy(context.generateId(), holdId, getCheckpoint(holdId), new HashSet<>());
+        while (copy == null && !waitingKeys.isEmpty()) {
+            TaskKey key = waitingKeys.removeFirst();
+            if (getCheckpoint(key).hasBlob()) {
+                copy = new Copy(context.generateId(), key, getCheckpoint(key), new HashSet<>());
                 sentNanos = Timing.NEVER;
             }
         }
@@ -95,7 +115,7 @@ public final class FallbackStates {
         }
     }
 
-    /** Also those that have the blob, which would otherwise delete it once the reservation has a later one. */
+    /** Also those that have the blob, which would otherwise delete it once the task has a later one. */
     private void instructVoters(Copy open, List<Integer> voters) {
         sentNanos = context.getNowNanos();
         StoreBlob.Builder store = StoreBlob.newBuilder()
@@ -107,28 +127,29 @@ public final class FallbackStates {
                 node, Frame.newBuilder().setBlobCommand(BlobCommand.newBuilder().setStore(store))));
     }
 
-    private void saveFallback(long holdId, @Nullable Checkpoint fallback) {
-        TaskRecord task = findTask(holdId);
+    private void saveFallback(TaskKey key, @Nullable Checkpoint fallback) {
+        TaskRecord task = findTask(key);
         if (task != null && (fallback != null || task.hasFallbackCheckpoint())) {
             origin.getResults().saveFallback(task, fallback);
         }
     }
 
-    private Checkpoint getCheckpoint(long holdId) {
-        Reservation reservation = context.getLedger().getReservations().findByHoldId(holdId);
-        return reservation == null ? Checkpoint.getDefaultInstance() : reservation.getCheckpoint();
+    /** While the task is at this site, its reservation has its latest state. */
+    private Checkpoint getCheckpoint(TaskKey key) {
+        TaskRecord task = findTask(key);
+        if (task == null) {
+            return Checkpoint.getDefaultInstance();
+        }
+        Reservation reservation = context.isLocal(task.getPlacement().getSite())
+                ? context.getLedger()
+                        .getReservations()
+                        .findByHoldId(task.getPlacement().getHoldId())
+                : null;
+        return reservation == null ? task.getCheckpoint() : reservation.getCheckpoint();
     }
 
-    /** Finds the site's own task that is placed at the reservation, if the ledger's format has fallbacks. */
-    private @Nullable TaskRecord findTask(long holdId) {
-        Reservation reservation = context.getLedger().getReservations().findByHoldId(holdId);
-        if (reservation == null
-                || !context.isLocal(reservation.getOrigin())
-                || !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            return null;
-        }
-        TaskRecord task =
-                context.getLedger().getTasks().findById(reservation.getSpec().getId());
-        return task != null && !TaskTable.hasEnded(task) && task.getPlacement().getHoldId() == holdId ? task : null;
+    private @Nullable TaskRecord findTask(TaskKey key) {
+        TaskRecord task = context.getLedger().getTasks().findById(key.taskId());
+        return task != null && !TaskTable.hasEnded(task) && task.getFirstEpoch() == key.firstEpoch() ? task : null;
     }
 }

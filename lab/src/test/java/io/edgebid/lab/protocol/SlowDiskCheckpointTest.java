@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlobResult;
@@ -185,6 +186,25 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         assertCompleteRestore(slow, taskIds);
     }
 
+    /** The removal, an optional step of a restore, makes the host drop its own copies. */
+    @Test
+    void snapshotOfARunningVoterWithASlowDiskHasTheStatesOfTasksAtAnotherSite() throws IOException {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12).addSite(HOST, 3, 12));
+        SimulatedNode slow = findFollower();
+        List<String> taskIds = submitTasks(12, slow);
+        taskIds.forEach(id -> assertPlaced(city.offloadTask(ORIGIN, id), HOST));
+        city.advanceMillis(12_000);
+        city.delaySyncs(slow, 1500);
+        city.advanceMillis(30_000);
+        slow.backUpDisk();
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(8000);
+        city.callSite(HOST, ClientRequest.newBuilder().setRemoveSiteId(ORIGIN));
+        city.advanceMillis(10_000);
+
+        assertRestoredStates(slow, taskIds, 3);
+    }
+
     @Test
     void earlierStatesAreDeletedOnceTheSlowDiskHasRecovered() {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
@@ -216,6 +236,10 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         slow.backUpDisk();
         city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
 
+        assertRestoredStates(slow, taskIds, 2);
+    }
+
+    private void assertRestoredStates(SimulatedNode slow, List<String> taskIds, int executionCount) throws IOException {
         city.delaySyncs(slow, 1);
         slow.restoreBackup();
         city.listNodes(ORIGIN).stream()
@@ -223,7 +247,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                 .forEach(node -> node.restart(DiskState.EMPTY));
 
         city.runUntil(
-                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() > 1), 90_000);
+                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() >= executionCount), 90_000);
         assertThat(taskIds)
                 .allSatisfy(id -> assertThat(states.listExecutions(id)
                                 .getLast()
