@@ -12,5 +12,13 @@ Raising the ledger's format instead would have kept the older nodes out until th
 
 **Test.** `MixedReleaseRepairTest`, for a restore, a restart during it, and a forced recovery.
 
-**Cost.** Such a site can have one voter while it reconciles, as after a forced recovery. It answers no request then. If that voter restarts and hears no older node, it raises the format, and they vote only once upgraded.
+**Cost.** Such a site can have one voter while it reconciles, as after a forced recovery. It answers no request then.
 If the newest log is on a node of release 0.4.0, that node founds the group by its own release's rules.
+
+## The sole voter raised the format
+
+A model that tested the fix restarted such a site during its reconciliation, the upgraded node first. That node had heard no older one, raised the format, and stayed the only voter until they were upgraded.
+A group that lacks voters now keeps its format while it reconciles (`olderNodesThatReturnDuringTheReconciliationVoteAfterIt`). A whole group still raises it at once, since only format 5 records which positions the reconciliation covers.
+
+**Open.** Older nodes that stay down until the end are still left out (`olderNodesThatReturnAfterTheReconciliationVote`, expected to fail), as after any forced recovery without them.
+Waiting for every unheard node would keep a site with a dead machine at the old format, and so without the fixes that need the new one. A stored list of the older nodes would avoid both, but the old format has no row for it.

@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.origin.RequestTable;
@@ -312,6 +313,12 @@ public final class SiteController {
 
     private void raiseFormat() {
         if (context.getLedger().hasFormat(Ledger.FORMAT_VERSION)) {
+            return;
+        }
+        int voterCount =
+                Math.min(Site.VOTER_COUNT, context.getSite().listNodes().size());
+        if (context.getLedger().mayLackEntries() && quorum.getVoters().size() < voterCount) {
+            // Older nodes may have been left out for the reconciliation, and this process may not have heard them yet.
             return;
         }
         int version = quorum.getCommonFormatVersion();
