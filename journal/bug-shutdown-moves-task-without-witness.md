@@ -12,3 +12,13 @@ It was a `return` task, or the city had two sites.
 **Test.** `OriginShutdownTest`, which also checks that a task with a witness still moves.
 
 **Cost.** Such a task misses those 3.5 s of service. One that already runs at another site is still killed there, which is an inherent limit.
+
+## A late heartbeat ended an evacuation
+
+A model that tested the fix paused one follower for 1 s while the other shut down. The site seemed to lose its quorum, the refusal was final, and the node's tasks were stopped unprepared.
+The refusal is now transient until that condition has lasted 1.2 s (`OriginShutdownTest.lateHeartbeatEndsNoEvacuation`). A shutdown that does end the quorum can take that much longer.
+
+## Open: a request during the shutdown
+
+The same model saw that a client's offload still moves such a task (`offloadDuringAShutdownMovesNoTaskToASiteThatKillsIt`, expected to fail). No fix was built.
+A refusal there needs the same care about late heartbeats, and would not cover a move that was decided just before the signal.

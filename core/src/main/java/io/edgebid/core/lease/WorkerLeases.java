@@ -452,9 +452,12 @@ public final class WorkerLeases {
 
     /** Returns whether the tasks of {@code origin} must stop on every machine, since voters are about to exit and end their leases. */
     public boolean isLeaseLossImminent(String origin) {
-        // A late heartbeat, or a new leader's lack of reports, must stop no task.
-        return voterExiting
-                && context.getObservedAge(context.isLocal(origin) ? leasesStayingNanos : quorumStayingNanos)
+        return voterExiting && hasShutdownLongBeenEndingLeases(origin);
+    }
+
+    /** A late heartbeat, or a new leader's lack of reports, makes {@link #isShutdownEndingLeases} true for a moment. */
+    public boolean hasShutdownLongBeenEndingLeases(String origin) {
+        return context.getObservedAge(context.isLocal(origin) ? leasesStayingNanos : quorumStayingNanos)
                         > REPORT_TIMEOUT
                 && isShutdownEndingLeases(origin);
     }

@@ -121,9 +121,15 @@ public final class MovePlanner {
         if (canAdvanceCutover(task, eviction.getCause()) && preparations.advanceDeadline(task, cutoverNanos)) {
             return;
         }
-        RefusalReason refusalReason = context.isLocal(host) && isShutdownEndingEveryLease(task)
-                ? RefusalReason.REFUSAL_REASON_NO_CAPACITY
-                : findRefusalReason(task, eviction.getCause());
+        if (context.isLocal(host) && isShutdownEndingEveryLease(task)) {
+            // A final refusal ends the node's evacuation.
+            refuse.accept(
+                    workers.hasShutdownLongBeenEndingLeases(host)
+                            ? RefusalReason.REFUSAL_REASON_NO_CAPACITY
+                            : RefusalReason.REFUSAL_REASON_TASK_BUSY);
+            return;
+        }
+        RefusalReason refusalReason = findRefusalReason(task, eviction.getCause());
         if (refusalReason == null) {
             moves.relocate(task, eviction.getCause(), cutoverNanos, refuse);
             if (computeAddedUplinkMbps(task, eviction.getCause()) > 0) {
