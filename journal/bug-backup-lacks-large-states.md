@@ -29,5 +29,8 @@ The origin's ordinary copy could not serve either: after a restore, the reservat
 
 **Cost.** One more file for each such task on each voter, while a disk is behind.
 
+**Tasks at other sites** had no such state at first, since their host has theirs. A model that tested the operator's tools from outside removed the site before its restore, which makes the host drop them.
+The origin's copies now get the same fallback (`snapshotOfARunningVoterWithASlowDiskHasTheStatesOfTasksAtAnotherSite`). They share the slow disk's turns with the local tasks, so each state is older.
+
 **What cannot be fixed.** The state is as old as that disk needs to write one for each task. A task whose first state the disk has not written yet starts again, with the error
 (`snapshotOfAVoterThatWasSlowBeforeTheFirstStatesHasEveryState`, expected to fail). Only waiting for the slowest voter before a first state is committed would avoid that in the ledger, and one slow disk would then delay it for all.
