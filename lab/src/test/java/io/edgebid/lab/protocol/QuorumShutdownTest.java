@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shutdown that ends a site's quorum leaves no task on a machine whose lease ends with that quorum. */
 class QuorumShutdownTest extends AbstractCheckpointTest {
@@ -158,10 +159,7 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
     void taskIsNotKilledWhenStandbysShutDownWithTwoVoters(
             int nodeCount, int voterIndex, int standbyCount, int delayMillis) {
         startTaskOnVoter(nodeCount, voterIndex);
-        List<SimulatedNode> standbys = city.listNodes(ORIGIN).stream()
-                .filter(node -> !voters.contains(node))
-                .limit(standbyCount)
-                .toList();
+        List<SimulatedNode> standbys = listStandbys().subList(0, standbyCount);
 
         voters.stream().filter(node -> !node.equals(voters.get(voterIndex))).forEach(SimulatedNode::shutDown);
         city.advanceMillis(delayMillis);
@@ -185,6 +183,87 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertThat(voters.get(2).isAlive()).isFalse();
         assertThat(city.listExecutions(TASK)).hasSize(1);
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 400", "2, 1000", "3, 400", "3, 1000"})
+    void voterStaysThroughAPauseOfItsLeader(int nodeCount, int pauseMillis) {
+        stopNanos = Timing.fromMillis(6000);
+        startTaskOnVoter(nodeCount, 0);
+        voters.subList(1, nodeCount).forEach(SimulatedNode::shutDown);
+        city.advanceMillis(2000);
+
+        voters.getFirst().pause();
+        city.advanceMillis(pauseMillis);
+        voters.getFirst().resume();
+
+        assertTaskContinuesAfterRestart();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 350})
+    void voterWithASlowDiskStaysForTheStop(int syncMillis) {
+        stopNanos = Timing.fromMillis(4000);
+        startTaskOnVoter(2, 0);
+        city.delaySyncs(voters.get(1), syncMillis);
+
+        shutDown(voters.get(1));
+        city.delaySyncs(voters.get(1), 1);
+
+        assertTaskContinuesAfterRestart();
+    }
+
+    @Test
+    void taskIsNotKilledWhenTooFewMembersOfTheCommitteeRemain() {
+        startTaskOnVoter(8, 0);
+        voters.get(2).kill();
+        listStandbys().subList(0, 2).forEach(SimulatedNode::kill);
+        city.advanceMillis(500);
+
+        shutDown(voters.get(1));
+
+        assertTaskContinuesAfterRestart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a voter with a stalled disk counts as staying",
+            withExceptions = AssertionError.class)
+    void taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne() {
+        startTaskOnVoter(3, 0);
+        voters.get(2).stallDisk(Timing.fromMillis(10_000));
+        city.advanceMillis(2000);
+
+        shutDown(voters.get(1));
+        city.advanceMillis(5000);
+
+        assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).doesNotContain(Reason.LEASE_EXPIRED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: the voters do not wait for the restart of a task that was stopped needlessly",
+            withExceptions = AssertionError.class)
+    void taskRunsOnAFallbackLeaseAfterABriefSilenceOfAStandby() {
+        stopNanos = Timing.fromMillis(4000);
+        startTaskOnVoter(5, 0);
+        SimulatedNode standby = listStandbys().getFirst();
+        FrameCapture reports = city.interceptFrames(
+                sent -> sent.sender().equals(standby.getId()) && sent.frame().hasWorkerReport());
+        city.advanceMillis(650);
+
+        voters.subList(1, 3).forEach(SimulatedNode::shutDown);
+        city.advanceMillis(1350);
+        reports.stopCapture();
+        city.advanceMillis(10_000);
+
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    private List<SimulatedNode> listStandbys() {
+        return city.listNodes(ORIGIN).stream()
+                .filter(node -> !voters.contains(node))
+                .toList();
     }
 
     private void startGuestOnVoter(int nodeCount, int voterIndex, int originSlotsPerMachine) {
@@ -212,7 +291,9 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         stateSize = 100;
         startCity(CityFixture.builder().addSite(ORIGIN, nodeCount, 4));
         voters = listVoters(ORIGIN);
-        voters.get(voterIndex).getProcessModel().setStopNanos(stopNanos);
+        if (stopNanos > 0) {
+            voters.get(voterIndex).getProcessModel().setStopNanos(stopNanos);
+        }
         int machine = city.listNodes(ORIGIN).indexOf(voters.get(voterIndex));
         assertPlaced(city.submitPinnedTask(ORIGIN, createTask(TASK), machine), ORIGIN);
         city.advanceMillis(6000);
