@@ -66,8 +66,10 @@ final class LeaderNotifier {
             voterNotice =
                     notice.toBuilder().addAllPeers(components.peers.summarize()).build();
         }
+        // A voter that shuts down waits for a notice that it is not needed.
+        boolean anyLeaving = notice.getWorkerStopping() || components.workers.isAnyLeaving();
         for (Integer node : nodes) {
-            if (summaryDue || notice.getWorkerStopping() || !components.workers.isReporting(node)) {
+            if (summaryDue || anyLeaving || !components.workers.isReporting(node)) {
                 context.sendToNode(
                         node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
             }

@@ -73,6 +73,18 @@ public final class CommitteeManager {
                 || getState().getPrevious().getMembersList().contains(member);
     }
 
+    /** Returns how many nodes a fallback lease needs once those that shut down have left the committee. */
+    int getGrantingCountAfterShutdown() {
+        Committee.Builder remaining = Committee.newBuilder();
+        for (CommitteeMember member : getState().getCurrent().getMembersList()) {
+            WorkerSession session = sessionsByNode.get(member.getNode());
+            if (session == null || !session.isLeaving()) {
+                remaining.addMembers(member);
+            }
+        }
+        return Committees.getGrantingCount(remaining.build());
+    }
+
     void tick() {
         if (!context.getLedger().hasFormat(Formats.RELEASE_0_4)
                 || (directoryNodes.size() < Committees.MIN_NODE_COUNT

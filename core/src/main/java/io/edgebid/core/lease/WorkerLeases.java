@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Committees;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
@@ -441,7 +440,8 @@ public final class WorkerLeases {
 
     /** Returns whether the nodes that shut down leave neither a quorum nor fallback leases, so that every task is killed. */
     private boolean isShutdownEndingAllLeases() {
-        return isShutdownEndingQuorum() && countStayingNodes(sessionsByNode.keySet()) < Committees.MIN_GRANTING_COUNT;
+        return isShutdownEndingQuorum()
+                && countStayingNodes(sessionsByNode.keySet()) < committees.getGrantingCountAfterShutdown();
     }
 
     /** Returns whether the nodes that shut down leave no quorum, so that every guest is killed. */
@@ -468,7 +468,7 @@ public final class WorkerLeases {
                 ? context.getLedger()
                         .getReservations()
                         .streamHosted(machine ->
-                                machine < sessionsByMachine.size() && isStaying(sessionsByMachine.get(machine).node))
+                                machine < sessionsByMachine.size() && !isLeaving(machine) && !isDead(machine))
                         .filter(reservation ->
                                 reservation.getExecutionId() != 0 && isShutdownEndingLeases(reservation.getOrigin()))
                         .toList()

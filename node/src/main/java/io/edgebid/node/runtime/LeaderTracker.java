@@ -57,18 +57,24 @@ final class LeaderTracker {
         return workerStoppingNanos;
     }
 
+    /** Returns whether the latest notice has arrived after {@code timeNanos}, and says that no worker needs the voters. */
+    boolean isQuorumReleasedSince(long timeNanos) {
+        return noticeNanos > timeNanos && !latestNotice.getWorkerStopping();
+    }
+
     /** {@code voter} says whether this node is one. */
     void handleNotice(NodeId sender, LeaderNotice notice, boolean voter, long arrivalNanos, long nowNanos) {
         if (notice.getTerm() < latestNotice.getTerm() && nowNanos - noticeNanos < NOTICE_RETENTION) {
             return;
         }
         boolean leaderChanged = notice.getTerm() != latestNotice.getTerm();
+        // The first notice of a leader that is new, or was paused, precedes its workers' reports.
+        if (notice.getWorkerStopping() || latestNotice.getWorkerStopping()) {
+            workerStoppingNanos = nowNanos;
+        }
         noticeNanos = nowNanos;
         latestNotice = notice;
         clock.recordNotice(notice, arrivalNanos);
-        if (notice.getWorkerStopping()) {
-            workerStoppingNanos = nowNanos;
-        }
         leader = sender;
         if (leaderChanged) {
             onLeaderChanged.run();

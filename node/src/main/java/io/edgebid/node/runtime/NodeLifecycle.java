@@ -29,6 +29,7 @@ final class NodeLifecycle {
     private long workerStoppingNanos;
     private long shutdownDeadlineNanos;
     private long workerBusyNanos;
+    private long releaseNanos = Timing.NEVER;
     private boolean joined;
     private boolean stopping;
     private boolean leaseReleased;
@@ -81,10 +82,19 @@ final class NodeLifecycle {
             shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
             worker.shutDown(loop.nanoTime(), evacuationNanos, () -> {
                 leaseReleased = true;
+                releaseNanos = loop.nanoTime();
                 shutdownDeadlineNanos = loop.nanoTime() + SHUTDOWN_WAIT_TIMEOUT;
             });
             waitUntilIdle(onIdle);
         });
+    }
+
+    /** A pause or a slow commit delays the notices, so their absence counts only once it has ended the others' leases. */
+    private boolean mayVoterExit(long nowNanos) {
+        long noticeNanos = leaders.getWorkerStoppingNanos();
+        return nowNanos - Math.max(workerStoppingNanos, noticeNanos) >= VOTER_EXIT_DELAY
+                && (leaders.isQuorumReleasedSince(releaseNanos)
+                        || nowNanos - Math.max(releaseNanos, noticeNanos) >= Timing.WORKER_LEASE);
     }
 
     private void waitUntilIdle(Runnable onIdle) {
@@ -98,8 +108,7 @@ final class NodeLifecycle {
             workerBusyNanos = nowNanos;
         }
         boolean saved = worker.isIdle() && (worker.isFlushed() || nowNanos - workerBusyNanos >= FLUSH_TIMEOUT);
-        long latestStoppingNanos = Math.max(workerStoppingNanos, leaders.getWorkerStoppingNanos());
-        if (idle && saved && (!log.isVoter() || nowNanos - latestStoppingNanos >= VOTER_EXIT_DELAY)) {
+        if (idle && saved && (!log.isVoter() || mayVoterExit(nowNanos))) {
             stopped = true;
             onIdle.run();
         } else {
