@@ -54,3 +54,20 @@ On real processes, with four tasks on the remaining node, none lost work in a si
 **Cost.** Such a shutdown took 1.8 to 1.9 s in those runs, and lasts as long as the slowest stop. The tasks stop also if the voter would have been back before their leases ended.
 
 **Limits.** A quorum that a crash ends, also during a shutdown, gives no time for a stop. The origin's tasks at other sites depend on its witnesses, as in any outage.
+
+## Gaps in that fix (partly open)
+
+Found by a model that tested it from outside.
+
+**The voter left too early.** A sync of 200 ms, or a pause of the leader of 0.35 s, got the other nodes' tasks killed. The voter took 300 ms without a notice as permission to exit, and notices wait for commits.
+It now waits for a notice that says that it is not needed, or for a whole worker lease. A leader sends one in each tick of a shutdown, and also waits for the tasks of a silent node whose lease has not ended.
+`voterStaysThroughAPauseOfItsLeader` and `voterWithASlowDiskStaysForTheStop` failed before. The cost is 0.1 s in each voter's shutdown, and up to 3 s if its leader is lost or of release 0.4.0.
+
+**A large committee.** In a site of eight, three nodes crashed just before a SIGTERM. Four stayed, which counted as enough for fallback leases, but that committee needed five. The rule now uses the committee's own count.
+`taskIsNotKilledWhenTooFewMembersOfTheCommitteeRemain` failed before. The cost: the tasks stop although the committee would have shrunk within 3 s.
+
+**Open: a voter with a stalled disk** still sends heartbeats, so it counts as staying, and nothing is stopped. No fix was tried. The site's tolerance leaves that voter out, but also one with syncs of 0.7 s, which does keep the quorum: its tasks would be stopped needlessly.
+`taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne` is expected to fail.
+
+**Open: a needless stop.** If a standby of a site of five is silent for about 2 s while two voters shut down, the site's own tasks are stopped. When it returns, the voters no longer wait, and the tasks stay down until the quorum is back. No state is lost.
+No fix was tried: the leader would have to remember these stops until each task has restarted. `taskRunsOnAFallbackLeaseAfterABriefSilenceOfAStandby` is expected to fail.
