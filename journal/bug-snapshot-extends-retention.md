@@ -23,6 +23,7 @@ The age of each row on their disks is then unknown, so its 10 minutes start agai
 A periodic record of the elapsed time would have cost commits at an idle site, and still lost the downtime.
 
 The task's last event has a wall clock, though. A submission now takes the id of an ended task from before such a restart, as `PUT` does, once that event is 10 minutes old.
+A refusal does not count: a model that tested the fix saw one take a freed id again.
 The rows themselves still expire by the monotonic clock: a wall clock that was set forward must not expire a key, which would be executed twice.
 
 ## Test

@@ -117,10 +117,10 @@ public final class EventTable {
                 .build();
     }
 
-    /** Returns the wall clock of the last event of a task id, or else that of the horizon, which is later. 0 if there is neither. */
+    /** Returns the wall clock of the last event of a task id other than a refusal, or else that of the horizon, which is later. 0 if there is neither. */
     public long findLastUnixMillis(String taskId) {
         return events.reversed().stream()
-                .filter(event -> event.getTaskId().equals(taskId))
+                .filter(event -> event.getTaskId().equals(taskId) && event.getKind() != EventKind.EVENT_KIND_REFUSED)
                 .mapToLong(Event::getUnixMillis)
                 .findFirst()
                 .orElse(horizon.getUnixMillis());

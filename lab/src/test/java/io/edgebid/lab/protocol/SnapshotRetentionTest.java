@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
+import io.edgebid.core.proto.Outcome;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
@@ -64,6 +65,20 @@ class SnapshotRetentionTest {
         city.advanceMillis(620_000);
         assertThat(city.listRunningSites("chat")).containsExactly("origin");
         assertThat(isIdTaken()).isTrue();
+    }
+
+    @Test
+    void refusedSubmissionLeavesAFreedIdFree() {
+        city.advanceMillis(2000);
+        city.listNodes("origin").forEach(SimulatedNode::cutPower);
+        city.advanceMillis(620_000);
+        restartAllNodes();
+
+        assertThat(city.submitTask("origin", createTask("chat").setAcceleratorSlots(999))
+                        .getOutcome())
+                .isEqualTo(Outcome.OUTCOME_REFUSED);
+
+        assertThat(isIdTaken()).isFalse();
     }
 
     @Test
