@@ -6,7 +6,7 @@ Each class of `core` declared its own timeouts and bounds, so a reader could not
 at most 130 constants, each with its unit and reason. **It was missed: the count fell from 307 to 275, and then to 273.**
 
 The rule counts every constant field of a numeric primitive type, derived ones included. Release 0.1.0 has 199 (196 without its three `float`s),
-0.2.0 has 236, and 0.3.0 has 268.
+0.2.0 has 236, and 0.3.0 has 268. The fixes of release 0.5.0 added timeouts and bounds, and we raised the limit in `ConstantsTest` to 297 for them.
 
 ## Result
 

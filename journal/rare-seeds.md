@@ -32,3 +32,5 @@ Neither change alters a run's schedule. Both seeds and seeds 1 to 2,000 pass; th
 
 Seed 1038776 failed with `task_lost` at commit 9258fc0b. It has the cause of seed 95440 above: the check fell into the 0.8 s handover of a return, which then completed.
 A run without slow stops is also checked before it has settled, and that check lacked the exception. It now has the same one. The check after settling still has none.
+
+Seeds 1000001 to 1100000 ran once, spread over several commits of that release. The last 20,500 ran on 5361e41f, and none of them failed.

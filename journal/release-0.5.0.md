@@ -23,3 +23,19 @@ The same on a quiet host, with f3e20b46. A first pair of runs was ended by too s
 | 6 | f3e20b46 | 345 | 537 | 237 |
 
 The longer interruption is untraced. Run 6 had one forced cutover.
+
+## After the last fixes
+
+The same method, with each scenario alternated against 60af2bd4 on a host of its own. No run had a violation or a forced cutover. Runs are listed in their order.
+
+| Scenario | Commit | Wait p50, ms | p99 | Placed share | Interruption p99, ms | Time that the virtual cores waited, s |
+|---|---|---|---|---|---|---|
+| `stadium` with five leaders killed or paused | 60af2bd4 | 98; 97; 97 | 213; 187; 210 | 100.0; 99.9; 100.0% | 38; 33; 35 | 61; 1; 1 |
+| | 5361e41f | 98; 98; 110 | 243; 247; 636 | 99.9; 100.0; 98.6% | 36; 34; 109 | 4; 2; 17 |
+| `stadium` | 60af2bd4 | 99; 95; 96 | 116; 108; 109 | 100.0% | 33; 30; 30 | 38; 3; 4 |
+| | 10ad993b | 97; 97; 97 | 112; 111; 110 | 100.0% | 31; 32; 31 | 21; 26; 1 |
+| `herding` | 60af2bd4 | 333; 296; 290 | 526; 450; 434 | 100.0% | 194; 185; 190 | 118; 1; 1 |
+| | 82fe2d0a | 406; 417; 425 | 619; 587; 569 | 100.0% | 430; 283; 291 | 101; 1; 2 |
+
+The fixes cost about 30% of `herding`'s p99 wait, and the median run takes about a fifth more processor time in each scenario. We did not measure any fix by itself.
+The third run of 5361e41f, with a p99 of 636 ms, is untraced.
