@@ -107,12 +107,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [One cancel also ended a later task with the same id](bug-cancel-ends-later-task.md)
 - [A flood of cancels blocked an undrain and `site remove`](bug-cancels-block-undrain.md)
 - [A changed site default restarted unchanged tasks](bug-changed-default-updates-tasks.md)
+- [A `PUT` that changed only `host` erased the failure of its version](bug-changed-host-forgets-failed-update.md)
 - [A changed `peer_port` stopped large checkpoints](bug-changed-peer-port-stops-checkpoints.md)
 - [Changing `user` left every node unable to restart](bug-changed-user.md)
 - [The chat gateway took half a message, and sent chunks to HTTP/1.0](bug-chat-gateway-framing.md)
 - [The chat gateway ignored a client that had closed its sending direction](bug-chat-gateway-half-close.md)
 - [A chat message with a camera's id failed that camera](bug-chat-message-fails-camera.md)
 - [The chat example lost the tokens of split characters](bug-chat-multibyte-tokens.md)
+- [The checker reported two correct moves as violations (partly open)](bug-checker-misreads-two-moves.md)
 - [The Java client kept a new connection whose first request might still arrive](bug-client-keeps-unanswered-connection.md)
 - [The client preferred a silent node to those that had refused a request](bug-client-selects-silent-node.md)
 - [The Java client's request arrived after its call had failed](bug-client-sends-after-failure.md)
@@ -132,6 +134,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A healthy host stayed revoked while its witness was down](bug-dead-witness-keeps-host-revoked.md)
 - [A decline for weights kept a negotiation open](bug-decline-for-weights-repeats.md)
 - [A request that the network delayed within a site was executed at any age](bug-delayed-requests.md)
+- [A drain just after a move within a site moved the task unprepared](bug-drain-after-move-within-site-unprepared.md)
 - [A drain was done while tasks that had been in their restart backoff were loading](bug-drain-done-after-backoff.md)
 - [A drain was done while tasks that had failed were still loading](bug-drain-done-after-failure.md)
 - [A drain was done while its task loaded, and its command gave up during a load](bug-drain-done-while-loading.md)
@@ -146,7 +149,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [`last_failure` revealed the parameters of a long-lived task](bug-evicted-parameters-in-failure.md)
 - [The wait for an eviction used up `startup_timeout_s`](bug-eviction-uses-up-startup-timeout.md)
 - [Making room and shedding undid each other](bug-evictions-in-vain.md)
+- [A script that logged through a filter lost its completion](bug-exit-drops-last-reports.md)
 - [A resumed node executed requests of any age](bug-expired-requests.md)
+- [The districts of a failed update kept the working version from recovering](bug-failed-update-districts-exclude-old-version.md)
 - [A voter with a failing disk kept its site from recovering](bug-failing-disk-blocks-recovery.md)
 - [An update that failed to prepare blocked its task's drain](bug-failing-update-blocks-drain.md)
 - [Fencing tokens fell after `site recover` or a rollback of whole disks](bug-falling-tokens.md)
@@ -156,6 +161,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A new site does not start while one standby is missing](bug-first-start-needs-every-machine.md)
 - [The completion of a forgotten task ended a restored task with its id](bug-forgotten-task-ends-restored-task.md)
 - [After `site recover`, a forgotten task took its model server with it](bug-forgotten-task-kills-server.md)
+- [A process that forked as it was cancelled worked on for 6 s](bug-forked-task-misses-sigterm.md)
 - [Forwarding overloaded an origin, and its tasks never returned](bug-forwarding-blocks-returns.md)
 - [Freed room started a broken version in place of the working one](bug-freed-room-starts-broken-update.md)
 - [Five gaps on the way of a final state to its origin](bug-gaps-in-relayed-states.md)
@@ -196,7 +202,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A move stopped its task while the origin waited for its peers](bug-moves-during-the-wait-for-peers.md)
 - [A named pipe dropped the final checkpoint](bug-named-pipe-drops-final-checkpoint.md)
 - [A new leader restarted a pending task just before its state arrived](bug-new-leader-restarts-before-state.md)
+- [A new task inherited the back-off of a cancelled one with its id](bug-new-task-inherits-backoff.md)
 - [No room was made on a model server with `max_tasks`](bug-no-room-on-a-full-server.md)
+- [A voter of release 0.4.0 ended a reconciliation, and a task ran twice](bug-older-voter-ends-reconciliation.md)
 - [Steady submissions raised the alert for tasks that run nowhere](bug-open-requests-count-as-pending.md)
 - [The black-box check of operations assumed that an offload starts at once](bug-operator-check-assumes-a-start.md)
 - [A leader with an old directory took an added machine for stopped](bug-outdated-leader-retires-machine.md)
@@ -212,6 +220,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A task's private directories could fill the memory](bug-private-directories-fill-memory.md)
 - [A probe could pass against another task](bug-probe-of-foreign-port.md)
 - [`apply --prune` cancelled tasks for an invalid file](bug-prune-before-validation.md)
+- [A task was moved unprepared in the first second of its results](bug-ready-task-moves-before-its-report.md)
+- [A recall of a loading task waited for another move's preparation (open)](bug-recall-of-loading-task-waits-for-preparation.md)
 - [A recovered site with a voter of release 0.4.0 dropped its guests at each failover](bug-reconciled-at-each-failover.md)
 - [A dead guest stayed `ready` after a forced recovery of its host](bug-recovered-host-keeps-dead-guest-ready.md)
 - [A forced recovery during an upgrade left the site without a leader](bug-recovery-during-upgrade.md)
@@ -220,25 +230,30 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A request was refused as `no_capacity` beside room, or as `site_unreachable` for a removed site](bug-refusal-beside-room.md)
 - [A second node's refusal could hide a recovery](bug-refusal-hides-recovery.md)
 - [A refused offload could move its task](bug-refused-offload-moves-task.md)
+- [A refused offload restarts an automatic move's preparation (open)](bug-refused-offload-restarts-automatic-move.md)
 - [`site recover` was refused, and took effect](bug-refused-recovery-takes-effect.md)
 - [A refused request dropped the winner of another move](bug-refused-request-drops-winner.md)
+- [A refused request had stopped and restarted its task](bug-refused-request-restarts-task.md)
 - [A 4xx for a request that took effect](bug-rejection-hides-success.md)
 - [A relinked `secret_directory` stayed readable](bug-relinked-secret-directory.md)
 - [The removal of a witness had to be repeated after its deletion](bug-removal-lasted-one-term.md)
+- [A removed machine stayed listed as draining](bug-removed-machine-listed-as-draining.md)
 - [A removed token's event stream stayed open](bug-removed-token-stream.md)
 - [After `site remove`, origin and host disagreed on the witnesses](bug-removed-witness.md)
+- [A repeated `PUT` of an update without a site named the old version's site](bug-repeated-update-names-old-site.md)
 - [A replaced `secret_directory` in a shared path is readable for 1 s](bug-replaced-secret-directory.md)
 - [A task that moved to a reported endpoint was never ready again](bug-reported-endpoint-not-ready.md)
-- [After a failover, a request was refused for its own hold (partly open)](bug-request-refused-for-its-own-hold.md)
+- [After a failover, a request was refused for its own hold](bug-request-refused-for-its-own-hold.md)
 - [A rerun went on after its late completion, while an update was owed](bug-rerun-outlives-late-completion.md)
 - [The stop of a rerun cleared the error for a lost final state](bug-rerun-stop-clears-error.md)
 - [A returning origin restarts tasks before their states have come from a witness](bug-restart-before-relayed-state.md)
 - [Each restart of a whole site counted as a failed move](bug-restart-counts-as-failed-move.md)
 - [A node that restarted during a change of `peer_port` reached nobody](bug-restart-during-port-change.md)
 - [A restart of the origin forced every cutover](bug-restart-forces-cutover.md)
+- [The restart of a move's dead source was stopped for an unprepared winner](bug-restart-of-a-source-is-stopped.md)
 - [A restored origin waits for a host and a witness that have left the city (open)](bug-restore-forgets-removed-sites.md)
 - [A restored origin did not know the site that ran its task](bug-restore-with-old-directory.md)
-- [A restored host repeats the report of an old loss (partly open)](bug-restored-host-repeats-loss.md)
+- [A restored host repeats the report of an old loss](bug-restored-host-repeats-loss.md)
 - [A restored origin started a task that still ran elsewhere](bug-restored-origin.md)
 - [A restored witness renewed a lease that it had revoked](bug-restored-witness.md)
 - [An outdated leader took a reused machine index for removed](bug-reused-machine-index.md)
@@ -255,7 +270,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Short tasks hid the alert for a pending one](bug-short-tasks-hide-pending-alert.md)
 - [`city init` accepted removals that cost a site its quorum](bug-shrunk-site.md)
 - [A host that shut down did not wait for the witness of a silent origin](bug-shutdown-ignores-witness.md)
-- [SIGTERM in a site of two moved tasks to a machine that then killed them (partly open)](bug-shutdown-in-a-site-of-two.md)
+- [SIGTERM in a site of two moved tasks to a machine that then killed them](bug-shutdown-in-a-site-of-two.md)
+- [A site's shutdown moved its tasks to a site that then killed them](bug-shutdown-moves-task-without-witness.md)
 - [A slow cancel looked like a duplicate](bug-slow-cancel-raises-duplicate-alert.md)
 - [With one slow disk, a restarted site never elected a leader](bug-slow-disk-blocks-recovery.md)
 - [One stalled or slow disk stopped checkpoints, moves and restarts](bug-slow-disk-stops-checkpoints.md)
@@ -281,9 +297,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - ["Until any third machine runs" was false](bug-third-machine.md)
 - [The client never tried a fourth node](bug-three-silent-nodes.md)
 - [A TLS client's close made its expired request look new](bug-tls-close-renews-request.md)
+- [A repeated `tokens activate` failed after a site was added](bug-token-activation-not-repeatable.md)
 - [An added site broke a rotation of tokens](bug-token-rotation-with-added-site.md)
 - [A voter with a slow disk counted as fault tolerance](bug-tolerance-counts-slow-disk.md)
 - [A server's unchanged answer at a lease's end was lost without an error](bug-unchanged-answer-not-final.md)
+- [An unchanged `PUT` named an execution that a move had stopped](bug-unchanged-put-names-stopped-execution.md)
 - [Nothing limited unauthenticated TLS handshakes](bug-unlimited-handshakes.md)
 - [A site that started on rolled-back or empty disks ran tasks twice](bug-unmarked-rollback.md)
 - [A restarted origin refused its first requests beside a healthy site](bug-unmeasured-candidates.md)
