@@ -23,3 +23,7 @@ A stop now first reads the link of each descriptor of the task's processes.
 its input and no SIGTERM. A pipe that its writer has opened no longer counts if a process with a handler reads it. `taskGetsSigtermIfItsWrapperHoldsThePipeThatItsProducerHasOpened` fails without that.
 A reader without a handler, whose writer ran in a restart loop below it, also took 5.5 s to move instead of 0.5 s. A filter's child now gets SIGTERM at once if any of its descendants is the writer
 (the case `grandparent`).
+
+**Open, found by a model that tested that repair from outside.** If the wrapper has a `trap`, as in `trap ... TERM; task --output f & tee log < f`, it counts as a reader with a handler,
+so `tee` gets SIGTERM with the task, and the final state is lost without an error. Undoing the repair would lose the state of `ffmpeg ... f & task < f` instead. No further fix was tried.
+`namedPipeThatAWrapperWithAHandlerHoldsPassesOnTheFinalCheckpoint` is expected to fail.

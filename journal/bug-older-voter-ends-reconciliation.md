@@ -22,3 +22,7 @@ A group that lacks voters now keeps its format while it reconciles (`olderNodesT
 
 **Open.** Older nodes that stay down until the end are still left out (`olderNodesThatReturnAfterTheReconciliationVote`, expected to fail), as after any forced recovery without them.
 Waiting for every unheard node would keep a site with a dead machine at the old format, and so without the fixes that need the new one. A stored list of the older nodes would avoid both, but the old format has no row for it.
+
+**Open, found by a model that tested this from outside.** Keeping the format also affects a fully upgraded site that is restored from a backup of 0.4.0 with a machine down. Format 4 does not record
+the positions that the restore covers, so a site that had been restored before takes it for a rollback, and reconciles for 4 s more. No overlap was seen. We kept the change, since a site with one voter is worse.
+No fix was tried, and no test shows it.

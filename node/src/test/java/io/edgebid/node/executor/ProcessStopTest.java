@@ -285,6 +285,22 @@ class ProcessStopTest {
         assertFinalCheckpoints(Map.of(), Map.of("wrapped", "sleep 600 | (sh consumer.sh; exit)"));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a wrapper with a SIGTERM handler that holds a pipe is taken for its reader",
+            withExceptions = AssertionError.class)
+    void namedPipeThatAWrapperWithAHandlerHoldsPassesOnTheFinalCheckpoint() throws Exception {
+        Files.writeString(directory.resolve("writer.sh"), """
+                exec 3> reports
+                trap 'trap "" TERM; sleep 3; echo edgebid:checkpoint final >&3; exit' TERM
+                echo edgebid:ready >&3
+                sleep 600 3>&- & wait
+                """);
+        String script = "mkfifo reports; trap : TERM; sh writer.sh & exec < reports; cat; wait";
+
+        assertFinalCheckpoints(Map.of(), Map.of("trapped", script));
+    }
+
     /** As filters, they would wait for each other or for themselves, for longer than the test waits. */
     @Test
     void readerOfANamedPipeThatNoStopWouldCloseGetsSigtermAtOnce() throws Exception {
