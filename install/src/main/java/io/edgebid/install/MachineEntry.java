@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.Hosts;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Device;
+import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import java.util.List;
@@ -24,6 +25,7 @@ public record MachineEntry(
         @Nullable Integer count,
         @Nullable String type,
         @Nullable String host,
+        @Nullable String rack,
         @Nullable Integer acceleratorSlots,
         @Nullable List<Device> devices,
         @Nullable Integer memoryMib,
@@ -40,6 +42,7 @@ public record MachineEntry(
         checkRange("count", requireNonNullElse(count, 1), 1, Site.MAX_MACHINE_COUNT - index);
         Inventory.checkDirectory("config_directory", configDirectory);
         host = normalizeHost(host);
+        rack = Machine.normalizeRack(rack);
         var _ = new MachineType(acceleratorSlots, devices, memoryMib, processExecutor);
     }
 
@@ -87,7 +90,7 @@ public record MachineEntry(
         }
         return IntStream.range(index, index + countMachines())
                 .mapToObj(machine -> new MachineConfig(
-                        hardware.toMachine(machine),
+                        hardware.toMachine(machine).withRack(rack),
                         createAddress(expandHost(hostPattern, site.id(), machine)),
                         configDirectory,
                         hardware.processExecutor()))

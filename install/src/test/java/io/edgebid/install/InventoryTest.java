@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.api.json.Json;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.node.config.DirectoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +119,8 @@ class InventoryTest {
             index: 2     | index: 1            | 12 | machine a/1 is already used
             a2.test      | a1.test             | 12 | port 7401 of a1.test is already used
             id: b        | id: A               | 14 | site id a is already used
+            index: 1,    | index: 1, rack: "", | 11 | rack must have 1 to 64 characters
+            index: 1,    | index: 1, rack: 7,  | 11 | so quote it: "7"
             id: b        | id: ../b            | 14 | id must be
             policy: {low_watermark: 0.6} | process_executor: {models: {m: {command: [x]}}} | 18 | must not be true, since machine b.0 has a process_executor
             simulate_tasks: true | 'process_executor: {models: {m: {command: ["{slot}"]}}}' | 18 | {slot}
@@ -136,6 +141,23 @@ class InventoryTest {
     void namesFileLineAndCause(String original, String replacement, int expectedLine, String expectedCause) {
         assertThatThrownBy(() -> readInventory("city.yaml", TEXT.replace(original, replacement)))
                 .hasMessageContainingAll("city.yaml, line " + expectedLine + ": ", expectedCause);
+    }
+
+    @Test
+    void racksReachTheDirectoryOfEachNode() throws IOException {
+        Inventory inventory = readInventory(
+                "city.yaml",
+                TEXT.replace("index: 1,", "index: 1, rack: East,").replace("index: 3,", "index: 3, rack: \"east \","));
+        Path city = directory.resolve("city");
+        new CityDirectory(city).applyInventory(inventory, Set.of(), Set.of());
+
+        Site site = DirectoryFile.read(city.resolve("machines/b.0/directory.json"))
+                .toDirectory()
+                .getSite("a");
+
+        assertThat(site.listNodes())
+                .map(site::getFailureDomain)
+                .containsExactly("machine 0", "rack east", "machine 2", "rack east");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.edgebid.core.model;
 import io.edgebid.core.proto.DeviceSlots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param node the {@link NodeId#index} of the process that runs its tasks
  * @param absent true if the index is unused: its machine was removed, or is only in a newer directory
  * @param devices null if its slots are interchangeable. The slot indexes follow the order of the list
+ * @param rack its failure domain within the site, in lower case; null if it shares one with no other machine
  */
 public record Machine(
         int node,
         int acceleratorSlots,
         int memoryMib,
         @Nullable Boolean absent,
-        @Nullable List<Device> devices) {
+        @Nullable List<Device> devices,
+        @Nullable String rack) {
     public Machine {
+        rack = normalizeRack(rack);
         if (devices != null) {
             devices = List.copyOf(devices);
             Device.checkList(devices, acceleratorSlots);
@@ -28,6 +32,24 @@ public record Machine(
 
     public Machine(int node, int acceleratorSlots, int memoryMib) {
         this(node, acceleratorSlots, memoryMib, null, null);
+    }
+
+    public Machine(
+            int node, int acceleratorSlots, int memoryMib, @Nullable Boolean absent, @Nullable List<Device> devices) {
+        this(node, acceleratorSlots, memoryMib, absent, devices, null);
+    }
+
+    /** Two spellings of one rack would otherwise count as independent failure domains. */
+    public static @Nullable String normalizeRack(@Nullable String rack) {
+        String normalized = rack == null ? null : rack.strip().toLowerCase(Locale.ROOT);
+        if (normalized != null && !normalized.matches("\\P{Cntrl}{1,64}")) {
+            throw new IllegalArgumentException("rack must have 1 to 64 characters, and no control character");
+        }
+        return normalized;
+    }
+
+    public Machine withRack(@Nullable String newRack) {
+        return new Machine(node, acceleratorSlots, memoryMib, absent, devices, newRack);
     }
 
     /** To the leader it is a machine that never reports, so any lease that it has ends as after a crash. */

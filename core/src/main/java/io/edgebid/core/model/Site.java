@@ -48,6 +48,15 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
                 .toList();
     }
 
+    /**
+     * Returns a key that two nodes share if and only if they are in one rack. A node is in the rack of its lowest machine. One
+     * without a rack, or that this directory lacks, is a failure domain of its own.
+     */
+    public String getFailureDomain(int node) {
+        String rack = node < machines.size() ? machines.get(node).rack() : null;
+        return rack == null ? "machine " + node : "rack " + rack;
+    }
+
     /** Returns whether the index is above the list, so that a newer directory may have added a machine with it. */
     public boolean isAppendedIndex(int index) {
         return !machines.isEmpty() && index >= machines.size() && index < MAX_MACHINE_COUNT;
