@@ -5,7 +5,7 @@ import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.Reservation;
 import java.util.List;
 
-/** Commits the weights of running tasks that a leader of release 0.3.0 admitted without them. */
+/** Commits the weights of running tasks that were admitted without them: by release 0.3.0, or before their worker reported its servers. */
 final class MissingWeights {
     private MissingWeights() {}
 

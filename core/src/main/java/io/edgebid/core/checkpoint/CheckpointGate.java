@@ -7,7 +7,6 @@ import io.edgebid.core.host.Host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
@@ -101,7 +100,6 @@ public final class CheckpointGate {
         boolean stopped = !ending && Checkpoints.isStopped(reported);
         boolean lacking = lacksBlob(reported.getCheckpoint());
         boolean needed = lacking
-                && context.getLedger().hasFormat(Formats.RELEASE_0_3)
                 && ((current && stopped) || (!ending && origin.getResults().needsState(reported)));
         PlacementStatus status =
                 task != null && current && !stale ? delays.markStatus(task, reported, needed) : reported;
@@ -158,7 +156,7 @@ public final class CheckpointGate {
     public void handleConfirm(String origin, Confirm confirm) {
         if (context.isLocal(origin) || !lacksBlob(confirm.getCheckpoint()) || !host.isNewConfirm(origin, confirm)) {
             host.handleConfirm(origin, confirm);
-        } else if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
+        } else {
             replicator.storeBlob(
                     new RequestKey(origin, "confirm " + confirm.getAttempt().getId(), /* urgent= */ true),
                     confirm.getCheckpoint().getBlob(),
@@ -177,13 +175,11 @@ public final class CheckpointGate {
             supervisor.handleSavedCompletion(status);
             context.endTransaction();
         }
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
-            replicator.storeBlob(
-                    new RequestKey(context.getSiteId(), "saved " + status.getExecutionId(), /* urgent= */ true),
-                    status.getCheckpoint().getBlob(),
-                    new Source(context.getSiteId(), List.of(node)),
-                    () -> supervisor.handleSavedExecution(node, incarnation, status));
-        }
+        replicator.storeBlob(
+                new RequestKey(context.getSiteId(), "saved " + status.getExecutionId(), /* urgent= */ true),
+                status.getCheckpoint().getBlob(),
+                new Source(context.getSiteId(), List.of(node)),
+                () -> supervisor.handleSavedExecution(node, incarnation, status));
     }
 
     private void passExecutionStatus(int node, ExecutionStatus status, WorkerReport.Builder report) {
@@ -194,9 +190,7 @@ public final class CheckpointGate {
         }
         String error = status.getCheckpointError();
         Reservation reservation = context.getLedger().getReservations().findByExecutionId(status.getExecutionId());
-        if (reservation != null
-                && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                && context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
+        if (reservation != null && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED) {
             long reportNanos = context.getNowNanos();
             boolean running = status.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                     || status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;

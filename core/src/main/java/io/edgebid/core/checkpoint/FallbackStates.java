@@ -3,7 +3,6 @@ package io.edgebid.core.checkpoint;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.Origin;
@@ -64,7 +63,7 @@ public final class FallbackStates {
     }
 
     private void replaceState(@Nullable TaskRecord task, Checkpoint stored, Runnable store) {
-        if (task == null || !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        if (task == null) {
             store.run();
             return;
         }

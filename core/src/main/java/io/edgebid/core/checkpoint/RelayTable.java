@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.BlobReference;
@@ -23,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statuses that a witness keeps for origins, one for each attempt. From ledger format 5 on, a state or a completion is
+ * The statuses that a witness keeps for origins, one for each attempt. A state or a completion is
  * also a ledger row, since its host may be gone before the next leader of this site could hear it again.
  */
 final class RelayTable {
@@ -114,7 +113,7 @@ final class RelayTable {
         if (hasSameResult(status, row == null ? PlacementStatus.getDefaultInstance() : row.getStatus())) {
             return true;
         }
-        if (!context.getLedger().hasFormat(Formats.RELEASE_0_5) || (row == null && rows.size() >= MAX_STATUS_COUNT)) {
+        if (row == null && rows.size() >= MAX_STATUS_COUNT) {
             return false;
         }
         // Not the id of any status that was sent, whose late acknowledgement would remove a newer result.

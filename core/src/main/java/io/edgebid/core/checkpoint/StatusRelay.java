@@ -5,11 +5,9 @@ import io.edgebid.core.checkpoint.BlobReplicator.Source;
 import io.edgebid.core.host.StateSender;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
-import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.BlobDeletion;
@@ -80,7 +78,7 @@ public final class StatusRelay {
             return;
         }
         resendNanos = context.getNowNanos();
-        table.removeStatuses(relayed -> !hasKnownOrigin(relayed) || isOldRelease(relayed.getOrigin()));
+        table.removeStatuses(relayed -> !hasKnownOrigin(relayed));
         for (Collection<RelayedStatus> statuses : table.listByOrigin()) {
             statuses.stream()
                     .limit(isHeard(statuses.iterator().next().getOrigin()) ? statuses.size() : 1)
@@ -225,26 +223,18 @@ public final class StatusRelay {
 
     private void fetchBlob(String site, RelayedStatus relayed, Runnable onStored) {
         Attempt attempt = relayed.getStatus().getAttempt();
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_3)) {
-            replicator.storeBlob(
-                    new RequestKey(
-                            site,
-                            "relay %s %d %d".formatted(relayed.getOrigin(), attempt.getId(), attempt.getHoldId()),
-                            /* urgent= */ false),
-                    relayed.getStatus().getCheckpoint().getBlob(),
-                    new Source(site, peers.getPeer(site).getVoters()),
-                    onStored);
-        }
+        replicator.storeBlob(
+                new RequestKey(
+                        site,
+                        "relay %s %d %d".formatted(relayed.getOrigin(), attempt.getId(), attempt.getHoldId()),
+                        /* urgent= */ false),
+                relayed.getStatus().getCheckpoint().getBlob(),
+                new Source(site, peers.getPeer(site).getVoters()),
+                onStored);
     }
 
     private boolean isHeard(String site) {
         return context.getAge(peers.getPeer(site).getReceiptNanos()) < Timing.READINESS_TIMEOUT;
-    }
-
-    /** Such an origin ignores a relayed status. */
-    private boolean isOldRelease(String site) {
-        Peer peer = peers.getPeer(site);
-        return isHeard(site) && !peer.hasFormat(Formats.RELEASE_0_5);
     }
 
     /** Statuses pass each other while their blobs are fetched. A completion and the newest state both remain. */

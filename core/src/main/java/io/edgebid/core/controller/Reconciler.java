@@ -5,7 +5,6 @@ import io.edgebid.core.lease.ForgottenLeases;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Ledger;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
@@ -128,9 +127,7 @@ final class Reconciler {
         }
         if (!context.isReconciling() && ledger.mayLackEntries()) {
             context.write(LedgerRecord.newBuilder().setPutRevocation(ledger.createHistoryLease()));
-            if (ledger.hasFormat(Formats.RELEASE_0_5)) {
-                context.write(LedgerRecord.newBuilder().setPutRollbackDetected(false));
-            }
+            context.write(LedgerRecord.newBuilder().setPutRollbackDetected(false));
         }
     }
 

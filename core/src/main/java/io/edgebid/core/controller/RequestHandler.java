@@ -3,7 +3,6 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
@@ -131,20 +130,12 @@ final class RequestHandler {
         OpenRequest open = OpenRequest.newBuilder()
                 .setIdempotencyKey(request.getIdempotencyKey())
                 .setFingerprint(computeFingerprint(request))
-                .setRequestClass(classifyStoredRequest(request))
+                .setRequestClass(RequestClasses.classifyRequest(request))
                 .build();
         if (requests.open(open, caller, isLimitExempt(request, open.getRequestClass()))) {
             operation.accept(open);
         }
         return open;
-    }
-
-    private RequestClass classifyStoredRequest(ClientRequest request) {
-        RequestClass requestClass = RequestClasses.classifyRequest(request);
-        return requestClass == RequestClass.REQUEST_CLASS_MAINTENANCE
-                        && !context.getLedger().hasFormat(Formats.RELEASE_0_5)
-                ? RequestClass.REQUEST_CLASS_CONTROL
-                : requestClass;
     }
 
     /** Such a request succeeds once for each task, machine or site, which bounds the answers that it stores. */

@@ -3,11 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Directory;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
-import io.edgebid.core.negotiation.Demand;
-import io.edgebid.core.origin.Placements;
-import io.edgebid.core.proto.MoveTarget;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +19,6 @@ final class RequestValidation {
                 return "allowed_districts must name districts of this city, got " + district;
             }
         }
-        if (context.getSite().requiresOriginLease(submission.getSpec())
-                && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
-            return "on_origin_unreachable must be continue until every voter of site " + context.getSiteId()
-                    + " has release 0.4.0, got return";
-        }
         String host = submission.hasHost() ? submission.getHost() : context.getSiteId();
         if (!directory.containsSite(host)) {
             return "host must be a site of this city, got " + host;
@@ -41,19 +32,6 @@ final class RequestValidation {
 
     /** {@code task} is the stored one with the submission's id, if there is one. */
     static @Nullable String findPutError(LeaderContext context, SubmitTask submission, @Nullable TaskRecord task) {
-        if (task != null && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
-            return "a task cannot be changed, nor its id reused, until every voter of site " + context.getSiteId()
-                    + " has release 0.4.0";
-        }
-        MoveTarget target = Demand.findTarget(submission, context.getSiteId());
-        if (task != null
-                && !TaskTable.hasEnded(task)
-                && target != null
-                && !Placements.isAtTarget(task.getPlacement(), target)
-                && !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            return "host and machine must be where the task runs until every voter of site " + context.getSiteId()
-                    + " has release 0.5.0";
-        }
         int forwardingMbps = submission.getSpec().getForwardingMbps();
         if (task != null && !TaskTable.hasEnded(task) && task.getSpec().getForwardingMbps() != forwardingMbps) {
             return "forwarding_mbps must stay %d until the task has ended, got %d"

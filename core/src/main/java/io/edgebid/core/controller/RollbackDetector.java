@@ -2,10 +2,8 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
@@ -39,24 +37,17 @@ final class RollbackDetector {
             long minimumEpoch = GroupEpochs.computeRestartEpoch(ledger.getMinimumTerm(), unixMillisClock.getAsLong());
             context.write(LedgerRecord.newBuilder().setPutMinimumEpoch(minimumEpoch));
         }
-        context.setAwaitingPeers(!peerWaitEnded && !haveAllReplied());
-    }
-
-    /** Must follow each raise of the ledger format, and the start of the term. Returns whether the nonce is new. */
-    boolean drawGroupNonce() {
-        boolean missing = ledger.getGroupNonce() == 0 && ledger.hasFormat(Formats.RELEASE_0_5);
-        if (missing) {
+        if (ledger.getGroupNonce() == 0) {
             context.write(LedgerRecord.newBuilder()
                     .setPutGroupNonce(context.getRandom().nextLong() | 1));
         }
-        return missing;
+        context.setAwaitingPeers(!peerWaitEnded && !haveAllReplied());
     }
 
     void handleEnvelope(String site, SiteEnvelope envelope) {
         if (envelope.getUncheckedPositionsCount() > 0
-                && ledger.getGroupNonce() != 0
                 && !ledger.mayLackEntries()
-                && envelope.getUncheckedPositionsList().stream().anyMatch(this::isLost)) {
+                && envelope.getUncheckedPositionsList().stream().anyMatch(ledger::lacksPosition)) {
             detected = true;
             context.setReconciling(true);
             context.write(LedgerRecord.newBuilder().setPutRollbackDetected(true));
@@ -70,18 +61,6 @@ final class RollbackDetector {
                 && haveAllReplied()) {
             context.setAwaitingPeers(false);
         }
-    }
-
-    private boolean isLost(LedgerPosition position) {
-        // Only a restore by release 0.4.0, as in a downgrade, takes the term to the minimum epoch and sets no minimum
-        // term.
-        long minimumEpoch = ledger.getTasks().getMinimumEpoch();
-        boolean restoredSince =
-                ledger.getMinimumTerm() == 0 && minimumEpoch <= ledger.getTerm() && position.getTerm() < minimumEpoch;
-        // Only a restore or a reconciliation takes the term from the wall clock. Either covers earlier positions.
-        restoredSince |=
-                GroupEpochs.isFromWallClock(ledger.getTerm()) && !GroupEpochs.isFromWallClock(position.getTerm());
-        return !restoredSince && ledger.lacksPosition(position);
     }
 
     /** A site that is cut off must still restart its own tasks. */

@@ -3,6 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -74,6 +75,7 @@ public final class SiteController {
             LongSupplier unixMillisClock) {
         this.context = context;
         this.quorum = quorum;
+        raiseFormat();
         this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
         this.rollbackDetector = new RollbackDetector(
                 context,
@@ -84,8 +86,7 @@ public final class SiteController {
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
-        raiseFormat();
-        rollbackDetector.drawGroupNonce();
+
         notifier.tick(quorum.getVoters());
         components.origin.expireReadiness(leaderContactNanos);
         context.schedule(WORKER_REPORT_DELAY, this::start);
@@ -277,9 +278,7 @@ public final class SiteController {
     private void tick() {
         context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
         raiseFormat();
-        if (rollbackDetector.drawGroupNonce()) {
-            components.supervisor.recordGroupOfRunningGuests();
-        }
+
         rollbackDetector.tick();
         if (reconciler != null) {
             reconciler.tick(components.grantor, components.origin);
@@ -311,17 +310,15 @@ public final class SiteController {
         Retention.removeExpiredRows(context);
     }
 
+    /** Precedes every other record of a term, so that none is written in a format below the minimum. */
     private void raiseFormat() {
         if (context.getLedger().hasFormat(Ledger.FORMAT_VERSION)) {
             return;
         }
-        int voterCount =
-                Math.min(Site.VOTER_COUNT, context.getSite().listNodes().size());
-        if (context.getLedger().mayLackEntries() && quorum.getVoters().size() < voterCount) {
-            // Older nodes may have been left out for the reconciliation, and this process may not have heard them yet.
-            return;
-        }
-        int version = quorum.getCommonFormatVersion();
+        // The nodes that will fill the group may have an older release, and this process may not have heard them yet.
+        boolean complete = quorum.getVoters().size()
+                >= Math.min(Site.VOTER_COUNT, context.getSite().listNodes().size());
+        int version = Math.max(Formats.RELEASE_0_5, complete ? quorum.getCommonFormatVersion() : 0);
         if (!context.getLedger().hasFormat(version)) {
             context.write(LedgerRecord.newBuilder().setPutFormatVersion(version));
         }

@@ -2,7 +2,6 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.LedgerRecord;
@@ -19,7 +18,7 @@ final class SiteDefaultRecorder {
     /** Runs with each tick of this term, until every live task has its default. */
     static void scheduleStep(LeaderContext context) {
         context.schedule(Timing.computeTickDelay(context.getNowNanos()), () -> {
-            if (!context.getLedger().hasFormat(Formats.RELEASE_0_5) || recordDefaults(context) > 0) {
+            if (recordDefaults(context) > 0) {
                 scheduleStep(context);
             }
         });

@@ -1,7 +1,6 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.lease.WorkerLeases;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.Reservation;
 import java.util.HashMap;
@@ -23,8 +22,7 @@ final class CheckpointRequests {
 
     /** {@code onStored} gets the reservation once that has the newest state, unless a later request replaces this one. */
     void requestCheckpoint(Reservation reservation, long requestId, Consumer<Reservation> onStored) {
-        if (executions.findProgress(reservation) == null
-                || workers.lacksFormat(reservation.getMachine(), Formats.RELEASE_0_4)) {
+        if (executions.findProgress(reservation) == null) {
             onStored.accept(reservation);
         } else {
             requestsByExecutionId.put(reservation.getExecutionId(), new Request(requestId, onStored));

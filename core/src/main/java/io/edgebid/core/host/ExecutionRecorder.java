@@ -3,7 +3,6 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -54,10 +53,9 @@ final class ExecutionRecorder {
         boolean failuresChanged = !failures.equals(reservation.getFailures());
         boolean errorChanged =
                 hasCheckpointResult(status) && !status.getCheckpointError().equals(reservation.getCheckpointError());
-        boolean currentFormat = context.getLedger().hasFormat(Formats.RELEASE_0_5);
-        boolean completed = currentFormat && status.getCompleted() && !reservation.getCompleted();
-        boolean runningTimeDue = currentFormat
-                && !stateChanged
+
+        boolean completed = status.getCompleted() && !reservation.getCompleted();
+        boolean runningTimeDue = !stateChanged
                 && Checkpoints.isRunningTimeDue(
                         status.getCheckpoint(), reservation.getCheckpoint(), reservation.getRunningTimeMs());
         // No lost entry can have replaced an execution that still runs.
@@ -141,9 +139,8 @@ final class ExecutionRecorder {
             if (completed) {
                 boolean exitUnknown = lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_STARTED
                         || lastStatus.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
-                ended.setState(ReservationState.RESERVATION_STATE_COMPLETED)
-                        .setExitUnknown(exitUnknown && context.getLedger().hasFormat(Formats.RELEASE_0_5));
-            } else if (suspending && !reporter.isConfined(ended)) {
+                ended.setState(ReservationState.RESERVATION_STATE_COMPLETED).setExitUnknown(exitUnknown);
+            } else if (suspending) {
                 ended.setState(ReservationState.RESERVATION_STATE_SUSPENDED);
             }
         }

@@ -111,19 +111,6 @@ public final class ExecutionSupervisor {
         reporter.queueReports(reservations.listHosted(context.getSiteId()));
     }
 
-    /** Does what each running guest's next report would, since a reconciliation may precede that, and drop the guest. */
-    public void recordGroupOfRunningGuests() {
-        for (Reservation reservation : reservations.streamHosted(_ -> true).toList()) {
-            if (!context.isLocal(reservation.getOrigin())
-                    && executions.findProgress(reservation) != null
-                    && !executions.isUnobserved(reservation.getExecutionId())) {
-                context.writeReservation(reservation.toBuilder()
-                        .setGroupNonce(context.getLedger().getGroupNonce()));
-                context.endTransaction();
-            }
-        }
-    }
-
     public void handleWorkerReport(int node, WorkerReport report) {
         if (workers.handleReport(node, report)) {
             handleStatuses(node, report);
@@ -364,9 +351,7 @@ public final class ExecutionSupervisor {
     }
 
     void suspend(Reservation reservation) {
-        if (reporter.isConfined(reservation)) {
-            reportStatus(reservation);
-        } else if (reservation.getExecutionId() == 0) {
+        if (reservation.getExecutionId() == 0) {
             update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
         } else if (executions.startSuspension(reservation)) {
             instructWorker(reservation);

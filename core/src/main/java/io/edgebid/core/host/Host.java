@@ -3,7 +3,6 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
@@ -96,8 +95,7 @@ public final class Host {
     private boolean isNewRevision(Reservation.Builder reservation, Prepare prepare) {
         return reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 && reservation.getEpoch() == 0
-                && prepare.getRevision() > reservation.getPreparationRevision()
-                && context.getLedger().hasFormat(Formats.RELEASE_0_4);
+                && prepare.getRevision() > reservation.getPreparationRevision();
     }
 
     public void handleCheckpointRequest(String origin, CheckpointRequest request) {
@@ -125,9 +123,7 @@ public final class Host {
             if (!context.isLocal(origin)) {
                 confirmed.setGroupNonce(context.getLedger().getGroupNonce());
             }
-            if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-                confirmed.setFirstEpoch(confirm.getFirstEpoch());
-            }
+            confirmed.setFirstEpoch(confirm.getFirstEpoch());
             if (confirm.hasFailures()) {
                 confirmed.setFailures(confirm.getFailures());
             }

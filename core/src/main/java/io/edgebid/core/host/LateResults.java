@@ -3,7 +3,6 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Attempt;
@@ -13,7 +12,6 @@ import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,6 @@ final class LateResults {
     private final LeaderContext context;
     private final StatusReporter reporter;
     private final Map<Long, LateResult> resultsByExecutionId = new LinkedHashMap<>();
-    /** For the results that are not in the ledger. */
-    private final Map<Long, Runnable> acknowledgementsByExecutionId = new HashMap<>();
 
     LateResults(LeaderContext context, StatusReporter reporter) {
         this.context = context;
@@ -57,25 +53,18 @@ final class LateResults {
                 .setCompleted(completed)
                 .setCheckpoint(status.getCheckpoint())
                 .build();
-        boolean durable = context.getLedger().hasFormat(Formats.RELEASE_0_5);
-        if (!durable && result.getCheckpoint().hasBlob()) {
-            // No row would keep the blob.
-            result = result.toBuilder().clearCheckpoint().build();
-        }
+
         LateResult previous = resultsByExecutionId.get(executionId);
         if (previous != null && !Checkpoints.hasState(result.getCheckpoint())) {
             // A completion is reported both with and without its large state.
             result = result.toBuilder().setCheckpoint(previous.getCheckpoint()).build();
         }
         resultsByExecutionId.put(executionId, result);
-        if (!durable) {
-            acknowledgementsByExecutionId.put(executionId, acknowledge);
-        } else {
-            if (!result.equals(context.getLedger().findLateResult(executionId))) {
-                context.write(LedgerRecord.newBuilder().setPutLateResult(result));
-            }
-            acknowledge.run();
+
+        if (!result.equals(context.getLedger().findLateResult(executionId))) {
+            context.write(LedgerRecord.newBuilder().setPutLateResult(result));
         }
+        acknowledge.run();
         if (previous == null) {
             sendUntilAcknowledged(executionId);
         }
@@ -163,10 +152,6 @@ final class LateResults {
         resultsByExecutionId.remove(result.getExecutionId());
         if (context.getLedger().findLateResult(result.getExecutionId()) != null) {
             context.write(LedgerRecord.newBuilder().setRemoveLateResultExecutionId(result.getExecutionId()));
-        }
-        Runnable acknowledge = acknowledgementsByExecutionId.remove(result.getExecutionId());
-        if (acknowledge != null) {
-            acknowledge.run();
         }
     }
 

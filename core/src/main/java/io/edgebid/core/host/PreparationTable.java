@@ -6,7 +6,6 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
@@ -128,15 +127,7 @@ final class PreparationTable {
         reported.forEach(preparation -> statuses.put(preparation.getHoldId(), preparation.getStatus()));
         for (Entry entry : List.copyOf(entries.values())) {
             PreparationStatus status = statuses.getOrDefault(entry.holdId, PreparationStatus.getDefaultInstance());
-            if (workers.lacksFormat(entry.machine, Formats.RELEASE_0_4)) {
-                // It cannot be more prepared than it is.
-                setStatus(
-                        entry,
-                        status.toBuilder()
-                                .setAcceptedRevision(entry.revision)
-                                .setPreparedRevision(entry.revision)
-                                .build());
-            } else if (status.getAcceptedRevision() == entry.revision || status.getAcceptedRevision() == 0) {
+            if (status.getAcceptedRevision() == entry.revision || status.getAcceptedRevision() == 0) {
                 setStatus(entry, status);
             }
         }

@@ -9,7 +9,6 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
@@ -101,9 +100,7 @@ final class RestartPlanner {
 
     /** Returns whether a new execution fits on the task's machine, and if so sets its devices there. */
     boolean reassignOnMachine(Reservation.Builder reservation) {
-        return workers.supportsTask(
-                        reservation.getMachine(),
-                        Checkpoints.describeRequirements(reservation.getSpec(), reservation.getCheckpoint()))
+        return workers.supportsTask(reservation.getMachine(), reservation.getSpec())
                 && workers.hasRoomToStart(reservation)
                 && (!workers.isAvailable(reservation.getMachine())
                         || selector.getDevices().reassignDevices(reservation));
@@ -135,8 +132,7 @@ final class RestartPlanner {
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()
-                        .setSpec(Checkpoints.describeRequirements(
-                                RelocationHolds.toMachineDemand(reservation), reservation.getCheckpoint()))
+                        .setSpec(RelocationHolds.toMachineDemand(reservation))
                         .setRunning(true)
                         .setCause(MoveCause.MOVE_CAUSE_RECOVERY)
                         .setLastResort(lastResort)

@@ -3,7 +3,6 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -54,7 +53,7 @@ record SavedExecutionRecorder(
         Reservation.Builder changed = storeState(reservation, status);
         if (status.getCompleted() && reservation.getExecutionId() == 0) {
             changed.setState(ReservationState.RESERVATION_STATE_COMPLETED);
-        } else if (status.getCompleted() && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        } else if (status.getCompleted()) {
             changed.setCompleted(true);
         }
         updater.accept(changed);

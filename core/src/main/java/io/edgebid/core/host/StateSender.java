@@ -4,7 +4,6 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
@@ -227,8 +226,7 @@ public final class StateSender {
     /** Lists those that hear the origin first. */
     private List<String> listBlobWitnesses(String origin, long maxSilenceNanos) {
         return listWitnesses(origin).stream()
-                .filter(witness -> peers.getPeer(witness).getSilenceNanos(context.getNowNanos()) < maxSilenceNanos
-                        && peers.getPeer(witness).hasFormat(Formats.RELEASE_0_5))
+                .filter(witness -> peers.getPeer(witness).getSilenceNanos(context.getNowNanos()) < maxSilenceNanos)
                 .sorted(Comparator.comparing(witness -> !contactNanosByRoute.containsKey(new Route(origin, witness))))
                 .toList();
     }

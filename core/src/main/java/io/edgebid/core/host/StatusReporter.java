@@ -5,11 +5,8 @@ import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.NotReadyReasons;
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
-import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.RttEstimator;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -17,7 +14,6 @@ import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
-import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.HashSet;
@@ -29,9 +25,6 @@ import java.util.stream.Stream;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
-    private static final String CONFINED_ERROR = "its checkpoint has more than " + Checkpoints.MAX_INLINE_BYTES
-            + " bytes, so it stays at its host until every voter of its origin has release 0.3.0";
-
     private final LeaderContext context;
     private final WorkerLeases workers;
     private final SiteLeaseHolder siteLeases;
@@ -163,18 +156,6 @@ final class StatusReporter {
         return rtt.isMeasured() ? rtt.getMedianNanos() : 0;
     }
 
-    /**
-     * Returns whether the task's origin is of release 0.2.0, which would place it elsewhere without its blob. Such a task
-     * is never reported suspended: it restarts here, and the origin refuses the move at its deadline.
-     */
-    boolean isConfined(ReservationOrBuilder reservation) {
-        if (!reservation.getCheckpoint().hasBlob() || context.isLocal(reservation.getOrigin())) {
-            return false;
-        }
-        Peer origin = peers.getPeer(reservation.getOrigin());
-        return origin.getReceiptNanos() != Timing.NEVER && !origin.hasFormat(Formats.RELEASE_0_3);
-    }
-
     private PlacementStatus.Builder describe(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
         String obstacle = findObstacle(reservation, progress != null);
@@ -200,7 +181,7 @@ final class StatusReporter {
                 status.setPreparation(preparation);
             }
         }
-        return isConfined(reservation) ? status.setCheckpointError(CONFINED_ERROR) : status;
+        return status;
     }
 
     private static boolean isPrepared(Reservation reservation) {

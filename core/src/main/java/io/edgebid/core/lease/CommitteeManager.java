@@ -2,7 +2,6 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Committees;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Committee;
 import io.edgebid.core.proto.CommitteeListing;
@@ -86,9 +85,7 @@ public final class CommitteeManager {
     }
 
     void tick() {
-        if (!context.getLedger().hasFormat(Formats.RELEASE_0_4)
-                || (directoryNodes.size() < Committees.MIN_NODE_COUNT
-                        && !getState().hasCurrent())) {
+        if (directoryNodes.size() < Committees.MIN_NODE_COUNT && !getState().hasCurrent()) {
             return;
         }
         storeListings();
@@ -168,9 +165,7 @@ public final class CommitteeManager {
             Set<CommitteeMember> retained = new HashSet<>(members);
             for (WorkerSession session : sessionsByNode.values()) {
                 CommitteeMember candidate = Committees.createMember(session.node, session.incarnation);
-                if (session.formatVersion >= Formats.RELEASE_0_4
-                        && holdsLease(session.node, session.incarnation)
-                        && !retained.contains(candidate)) {
+                if (holdsLease(session.node, session.incarnation) && !retained.contains(candidate)) {
                     members.add(candidate);
                 }
             }
@@ -200,8 +195,7 @@ public final class CommitteeManager {
             return;
         }
         for (WorkerSession session : sessionsByNode.values()) {
-            if (session.formatVersion >= Formats.RELEASE_0_4
-                    && !answeredNodes.contains(session.node)
+            if (!answeredNodes.contains(session.node)
                     && context.getAge(session.reportReceiptNanos) < WorkerLeases.REPORT_TIMEOUT) {
                 context.sendToNode(
                         session.node,

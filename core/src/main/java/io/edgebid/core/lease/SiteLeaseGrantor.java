@@ -3,7 +3,6 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Generation;
@@ -265,8 +264,7 @@ public final class SiteLeaseGrantor {
         List<String> removed = listWitnesses(generation).stream()
                 .filter(witness -> isRemovedWitness(generation, witness))
                 .toList();
-        if (!removed.equals(generation.getRemovedWitnessesList())
-                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        if (!removed.equals(generation.getRemovedWitnessesList())) {
             writeGeneration(generation.toBuilder().clearRemovedWitnesses().addAllRemovedWitnesses(removed));
         }
     }

@@ -2,7 +2,6 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Confirm;
@@ -244,9 +243,7 @@ public final class SiteLeaseHolder {
                 .setId(lease.getGenerationId())
                 .addAllWitnesses(grant.getWitnessesList())
                 .setWitnessVersion(grant.getWitnessVersion());
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            generation.addAllWitnessNonces(mergeNonces(grant, order == 0 ? stored : null));
-        }
+        generation.addAllWitnessNonces(mergeNonces(grant, order == 0 ? stored : null));
         if (!generation.build().equals(stored)) {
             renewal.storedNanos = context.getNowNanos();
             context.write(LedgerRecord.newBuilder().setPutHeldGeneration(generation));

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
@@ -185,7 +184,7 @@ public final class WorkerCommands {
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
         command.setLeaseStartNanos(session.reportSentNanos)
                 .setEvacuationContinues(session.awaitsEvacuation())
-                .setBlobsAccepted(context.getLedger().hasFormat(Formats.RELEASE_0_3));
+                .setBlobsAccepted(true);
         for (LeaseId lease : session.siteLeases) {
             long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
             if (durationNanos > 0) {

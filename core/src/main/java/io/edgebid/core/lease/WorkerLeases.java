@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Quorum;
@@ -211,15 +210,7 @@ public final class WorkerLeases {
     }
 
     public boolean supportsTask(int machine, TaskSpec spec) {
-        return supportsModel(machine, spec)
-                && spec.getAcceleratorSlots() <= getMaxSlotsPerExecution(machine)
-                && (!spec.getBlobsRequired() || supportsBlobs(sessionsByMachine.get(machine)));
-    }
-
-    /** Like its models, this is assumed of a worker until it has reported. */
-    private boolean supportsBlobs(WorkerSession session) {
-        return context.getLedger().hasFormat(Formats.RELEASE_0_3)
-                && (session.formatVersion >= Formats.RELEASE_0_3 || session.reportReceiptNanos == Timing.NEVER);
+        return supportsModel(machine, spec) && spec.getAcceleratorSlots() <= getMaxSlotsPerExecution(machine);
     }
 
     /** Returns null unless the machine has reported that it runs the task's model as a server. */
@@ -329,7 +320,7 @@ public final class WorkerLeases {
         WorkerSession session = sessionsByMachine.get(machine);
         return session.runsProcesses
                 ? findModelServer(machine, model) != null
-                : session.formatVersion >= Formats.RELEASE_0_4
+                : session.reportReceiptNanos != Timing.NEVER
                         && (session.models.isEmpty() || session.models.contains(model));
     }
 
@@ -512,8 +503,7 @@ public final class WorkerLeases {
 
     private void recordExecutor(WorkerSession session) {
         List<Integer> nodes = context.getLedger().listProcessNodes();
-        if (nodes.contains(session.node) != session.runsProcesses
-                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        if (nodes.contains(session.node) != session.runsProcesses) {
             ProcessNodes.Builder changed = ProcessNodes.newBuilder();
             nodes.stream().filter(node -> node != session.node).forEach(changed::addNodes);
             if (session.runsProcesses) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     /** Each version so far only adds fields and records, so an earlier one needs no migration. */
-    public static final int FORMAT_VERSION = Formats.RELEASE_0_5;
+    public static final int FORMAT_VERSION = Formats.RELEASE_0_6;
 
     public static final LedgerSnapshot EMPTY =
             LedgerSnapshot.newBuilder().setFormatVersion(Formats.RELEASE_0_2).build();

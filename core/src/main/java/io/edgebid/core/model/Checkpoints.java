@@ -4,7 +4,6 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.StateVersion;
-import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -158,12 +157,5 @@ public final class Checkpoints {
                         .setCheckpoint(status.getCheckpoint().toBuilder().clearBlob())
                         .build()
                 : status;
-    }
-
-    /** Returns what a machine must offer to continue the task from {@code checkpoint}. */
-    public static TaskSpec describeRequirements(TaskSpec spec, Checkpoint checkpoint) {
-        return spec.getBlobsRequired() == checkpoint.hasBlob()
-                ? spec
-                : spec.toBuilder().setBlobsRequired(checkpoint.hasBlob()).build();
     }
 }

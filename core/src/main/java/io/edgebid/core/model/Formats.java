@@ -3,6 +3,9 @@ package io.edgebid.core.model;
 /**
  * The ledger format of each release. A feature is used only with a ledger, worker or site that has its format.
  *
+ * <p>Every running node and site has at least the format of release 0.5.0, and a leader raises an older ledger to that
+ * before it writes anything else.
+ *
  * <p>A site states its format in every envelope. A release that adds a ledger record, or a field or enum value that an
  * older leader must not ignore, must keep to these rules:
  *
@@ -17,17 +20,14 @@ package io.edgebid.core.model;
  * </ul>
  */
 public final class Formats {
-    /** The format of a ledger until its leader raises it. Every release with this wire protocol can apply it. */
+    /** The format of an empty ledger, and of one of release 0.1.0 or 0.2.0. A log replays from here. */
     public static final int RELEASE_0_2 = 2;
 
-    /** Added blobs, prepared winners, and claims on one machine. */
-    public static final int RELEASE_0_3 = 3;
-
-    /** Added cutovers, the model cache, committees and origin leases. */
-    public static final int RELEASE_0_4 = 4;
+    /** The first in which a replay counts records, and keeps the lineage of groups and the events of refusals. */
+    public static final int RELEASE_0_5 = 5;
 
     /** The current format. */
-    public static final int RELEASE_0_5 = 5;
+    public static final int RELEASE_0_6 = 6;
 
     private Formats() {}
 }

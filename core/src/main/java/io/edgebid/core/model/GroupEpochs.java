@@ -51,11 +51,6 @@ public final class GroupEpochs {
         return Math.max(0, (minimumTerm + countTicks(unixMillis)) / 2);
     }
 
-    /** Returns whether {@code term} continues from {@link #countTicks}. Elections alone do not reach such a term. */
-    public static boolean isFromWallClock(long term) {
-        return term >= MIN_WALL_CLOCK_TERM;
-    }
-
     /** Returns a number above every term and task epoch that a site can have reached by {@code unixMillis}. */
     public static long countTicks(long unixMillis) {
         return (unixMillis - CLOCK_ORIGIN_UNIX_MILLIS) / MILLIS_PER_TICK;

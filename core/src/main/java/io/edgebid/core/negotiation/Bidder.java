@@ -6,7 +6,6 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.AttemptKey;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -223,14 +222,6 @@ public final class Bidder {
         return true;
     }
 
-    /** A voter of an earlier release cannot apply a log entry with a cause that it does not know. */
-    private MoveCause getStorableCause(Announcement announcement) {
-        return announcement.getCause() == MoveCause.MOVE_CAUSE_UPDATE
-                        && !context.getLedger().hasFormat(Formats.RELEASE_0_4)
-                ? MoveCause.MOVE_CAUSE_UNSPECIFIED
-                : announcement.getCause();
-    }
-
     /** Holds capacity and bids, or returns why it cannot. */
     private @Nullable DeclineReason tryBid(String origin, Announcement announcement) {
         if (Demand.isWorking(announcement.getRunning(), announcement.getCause()) && shedding.isShedding()) {
@@ -252,7 +243,7 @@ public final class Bidder {
                         .assignMachine(context.createReservation(spec, state), machine, announcement)
                         .setOrigin(origin)
                         .setAttemptId(announcement.getAttemptId())
-                        .setCause(getStorableCause(announcement))));
+                        .setCause(announcement.getCause())));
                 models.getDemand().recordRequest(spec);
                 yield null;
             }

@@ -8,7 +8,6 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
@@ -140,10 +139,7 @@ public final class CapacityPolicy {
         if (!context.getSite().isInAllowedDistrict(spec)) {
             return DeclineReason.DECLINE_REASON_DISTRICT;
         }
-        if (spec.getOriginLeaseRequired() && !context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
-            // A later leader may have an earlier release, which declines with this reason too.
-            return DeclineReason.DECLINE_REASON_UNSPECIFIED;
-        }
+
         // A quota alone would admit a task that declares no resources.
         if (!context.isLocal(origin)
                 && Objects.equals(context.getSite().policy().findOriginFraction(origin), 0.0)) {

@@ -1,7 +1,6 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.health.FailureHistories;
-import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
@@ -77,7 +76,7 @@ public record Demand(
         String site = task.getPlacement().getSite();
         String targetSite = owed.hasTarget() ? owed.getTarget().getSite() : null;
         return new Demand(
-                Checkpoints.describeRequirements(restrictDistricts(task), task.getCheckpoint()),
+                restrictDistricts(task),
                 task.hasPlacement() && (!update || site.equals(owed.getSourceSite())) ? site : null,
                 deadlineNanos,
                 cause,
@@ -159,10 +158,7 @@ public record Demand(
                 targetSite,
                 targetMachine,
                 failures,
-                workingSpec.toBuilder()
-                        .setBlobsRequired(spec.getBlobsRequired())
-                        .clearParameters()
-                        .build());
+                workingSpec.toBuilder().clearParameters().build());
     }
 
     public boolean allowsSite(Site site) {

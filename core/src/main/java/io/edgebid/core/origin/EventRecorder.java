@@ -4,7 +4,6 @@ import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.origin.MoveState.CuttingOver;
@@ -56,13 +55,13 @@ public final class EventRecorder {
 
     /** Records that the task has stopped at its source, after a placement that was preparing. */
     void recordHandover(TaskSpec spec, Placement winner) {
-        recordPreparationStep(EventKind.EVENT_KIND_HANDED_OVER, spec, describeLocation(winner));
+        writer.appendEvent(EventKind.EVENT_KIND_HANDED_OVER, spec.getId(), describeLocation(winner));
     }
 
     void recordAbort(TaskSpec spec, Placement winner, String detail) {
-        recordPreparationStep(
+        writer.appendEvent(
                 EventKind.EVENT_KIND_PREPARATION_ABORTED,
-                spec,
+                spec.getId(),
                 describeLocation(winner).setDetail(detail));
     }
 
@@ -116,9 +115,9 @@ public final class EventRecorder {
         }
         if (MoveState.of(task) instanceof CuttingOver(Placement winner)
                 && !(MoveState.of(previous) instanceof CuttingOver)) {
-            recordPreparationStep(
+            writer.appendEvent(
                     EventKind.EVENT_KIND_CUTOVER,
-                    task.getSpec(),
+                    task.getSpec().getId(),
                     describeLocation(winner).setForced(task.getPreparation().getForced()));
         }
         TaskState state = getEventState(task);
@@ -206,12 +205,6 @@ public final class EventRecorder {
         }
     }
 
-    private void recordPreparationStep(EventKind kind, TaskSpec spec, EventDetails.Builder details) {
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_4)) {
-            writer.appendEvent(kind, spec.getId(), details);
-        }
-    }
-
     private void appendEvent(EventKind kind, TaskRecord task, EventDetails.Builder details) {
         writer.appendEvent(kind, task.getSpec().getId(), details);
     }
@@ -231,7 +224,7 @@ public final class EventRecorder {
                 .setPriority(move.task().getSpec().getPriority())
                 .setLatencyLimitMs(move.task().getSpec().getLatencyLimitMs())
                 .setDecisionMicros(Timing.toMicros(context.getAge(move.startNanos())));
-        trace.setAutomatic(!move.requested() && context.getLedger().hasFormat(Formats.RELEASE_0_5));
+        trace.setAutomatic(!move.requested());
         NegotiationResult result = move.result();
         return result == null
                 ? trace

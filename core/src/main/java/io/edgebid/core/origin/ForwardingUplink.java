@@ -2,7 +2,6 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
@@ -100,12 +99,11 @@ final class ForwardingUplink {
 
     /**
      * Returns whether a remote winner waits for a task at its origin. The move may have been acknowledged, so the uplink that
-     * the task cannot lend is committed now. A leader before release 0.4.0 would take that part for all of forwarding_mbps.
+     * the task cannot lend is committed now.
      */
     private boolean isLeaving(TaskRecordOrBuilder task) {
         return task.getSpec().getForwardingMbps() > 0
-                && isRemote(task.getPreparation().getWinner())
-                && context.getLedger().hasFormat(Formats.RELEASE_0_4);
+                && isRemote(task.getPreparation().getWinner());
     }
 
     private boolean isRemote(Placement placement) {

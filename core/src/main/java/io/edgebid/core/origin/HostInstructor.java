@@ -6,11 +6,9 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.Placement;
@@ -111,16 +109,6 @@ final class HostInstructor {
         return context.isLocal(site) ? 0 : peers.getPeer(site).getRtt().getLowerBoundNanos();
     }
 
-    /** Returns whether the site, which may be this one, understands the messages of a format. */
-    boolean hasFormat(String site, int formatVersion) {
-        return context.isLocal(site) || peers.getPeer(site).hasFormat(formatVersion);
-    }
-
-    /** Unlike the negation of {@link #hasFormat}, this is false of a site that a restarted origin has not heard from. */
-    boolean lacksFormat(String site, int formatVersion) {
-        return !hasFormat(site, formatVersion) && peers.getPeer(site).getReceiptNanos() != Timing.NEVER;
-    }
-
     /** No task starts anywhere without this message, so it waits while this site may have forgotten an execution. */
     void sendConfirm(TaskRecord task) {
         if (context.isReconciling() || context.isAwaitingPeers()) {
@@ -158,11 +146,6 @@ final class HostInstructor {
                                 .setAcknowledgementRequired(true)));
     }
 
-    /** A site of release 0.2.0 would ignore a blob. It can have won a task whose state became one only at its stop. */
-    boolean acceptsCheckpoint(String site, Checkpoint checkpoint) {
-        return !checkpoint.hasBlob() || hasFormat(site, Formats.RELEASE_0_3);
-    }
-
     /** Returns whether another site's reply is overdue. */
     boolean isSilent(String site) {
         return !context.isLocal(site) && peers.isSilent(peers.getPeer(site));
@@ -177,20 +160,8 @@ final class HostInstructor {
             return;
         }
         LeaseGrant grant = leases.createGrant(host);
-        if (grant == null) {
-            return;
-        }
-        // A new leader may not have heard the format of a winner, but only one of release 0.4.0 gets revisions.
-        if (prepare.getRevision() != 0 || peers.getPeer(host).hasFormat(Formats.RELEASE_0_3)) {
+        if (grant != null) {
             context.send(host, SiteMessage.newBuilder().setPrepare(prepare.setLease(grant)));
-        } else if (task.hasPreparation()) {
-            // Release 0.2.0 reaches the same state by these three, since it starts nothing that names no lease.
-            context.send(host, SiteMessage.newBuilder().setLeaseGrant(grant));
-            context.send(
-                    host,
-                    SiteMessage.newBuilder()
-                            .setConfirm(Confirm.newBuilder().setAttempt(attempt).setEpoch(task.getEpoch())));
-            context.send(host, Placements.createSuspend(attempt, task.getEpoch()));
         }
     }
 

@@ -7,7 +7,6 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
@@ -254,9 +253,7 @@ public final class MoveCoordinator {
 
     /** Stores the plan in the pending task's record, for later leaders. */
     public void recordFailedRoomPlan(TaskRecord task, FailedRoomPlan plan) {
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            origin.saveFailedRoomPlan(task, plan);
-        }
+        origin.saveFailedRoomPlan(task, plan);
     }
 
     public void refuseUnplaced(Move move) {

@@ -7,7 +7,6 @@ import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.NotReadyReasons;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
@@ -115,7 +114,7 @@ public final class MoveRequests {
         // An update takes over an owed offload or recall only after a failure, which the update may repair.
         boolean blocked =
                 (owed.getCause() == MoveCause.MOVE_CAUSE_OFFLOAD || owed.getCause() == MoveCause.MOVE_CAUSE_RECALL)
-                        && (owed.getPreparing() || !context.getLedger().hasFormat(Formats.RELEASE_0_5));
+                        && owed.getPreparing();
         boolean inPlace = spec.equals(task.getSpec()) && atTarget && isRunning(task);
         if (!repeated && !blocked) {
             endUnrequestedMove(task);
@@ -127,7 +126,7 @@ public final class MoveRequests {
                         .clearFailures()
                         .build(),
                 MoveCause.MOVE_CAUSE_UPDATE,
-                location.hasTarget() && context.getLedger().hasFormat(Formats.RELEASE_0_5)
+                location.hasTarget()
                         ? request.toBuilder().setTarget(location.getTarget()).build()
                         : request,
                 firstSentNanos);

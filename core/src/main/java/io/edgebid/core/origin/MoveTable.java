@@ -2,7 +2,6 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.origin.MoveState.Done;
@@ -114,9 +113,7 @@ final class MoveTable {
         long epoch = Math.max(tasks.getEpochFloor(), task == null ? 0 : task.getEpoch());
         TaskRecord.Builder created =
                 TaskRecord.newBuilder().setSpec(move.spec).setEpoch(epoch).setFirstEpoch(epoch + 1);
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            created.setDefaultOriginLeaseRequired(context.getSite().policy().requiresOriginLease());
-        }
+        created.setDefaultOriginLeaseRequired(context.getSite().policy().requiresOriginLease());
         return created.build();
     }
 }

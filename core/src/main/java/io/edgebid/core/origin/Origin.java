@@ -5,7 +5,6 @@ import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.peer.PeerTable;
@@ -186,10 +185,6 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                     leases.recordStatus(site);
                     recordProgress(task, status, stale);
                     driver.handleSourceStatus(status, stale);
-                } else if (status.getEpoch() < task.getEpoch()
-                        && task.getPlacement().getFencingToken() == 0) {
-                    // A winner of release 0.2.0 has missed the last message of its prepare, and ignores the confirm.
-                    context.send(site, Placements.createSuspend(status.getAttempt(), status.getEpoch()));
                 }
             }
             case UNRECOGNIZED -> {}
@@ -355,11 +350,6 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         return forwarding.isAvailable(Placements.replacePlacement(task.toBuilder(), Placement.getDefaultInstance()));
     }
 
-    /** See {@link HostInstructor#acceptsCheckpoint}. */
-    boolean acceptsCheckpoint(TaskRecord task, Placement winner) {
-        return hosts.acceptsCheckpoint(winner.getSite(), task.getCheckpoint());
-    }
-
     /** Commits the decision. The task runs nowhere: it is new, pending, or suspended at its placement. */
     void place(TaskRecord.Builder task, Placement winner) {
         task.clearPreviousSpec().clearFailedRoomPlan();
@@ -439,7 +429,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
         boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
         if (!context.isLocal(host)) {
-            placement = results.mergeProgress(
+            placement = ReportedStatus.mergeProgress(
                     placement, status, stateChanged ? status.getCheckpoint() : task.getCheckpoint());
         }
         if (!stateChanged && placement.equals(task.getPlacement())) {
@@ -527,7 +517,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         } else if (!task.hasPlacement()) {
             updated.getOwedMoveBuilder().clearPreparationFailed();
             writer.saveTask(updated);
-        } else if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        } else {
             hosts.instructHost(writer.saveTask(task.toBuilder().setVersionCompleted(true)));
         }
     }
@@ -592,10 +582,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
         TaskWriter.markFault(task);
         Placement source = task.getSource();
-        if (task.hasSource()
-                && !fetching
-                && !leases.isRevoked(source.getSite())
-                && hosts.acceptsCheckpoint(source.getSite(), task.getCheckpoint())) {
+        if (task.hasSource() && !fetching && !leases.isRevoked(source.getSite())) {
             resume(countFailedMove(task.clearSource()), source);
             return;
         }

@@ -4,7 +4,6 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskWriter.Start;
 import io.edgebid.core.proto.CutoverDeadline;
@@ -51,11 +50,6 @@ final class Preparations {
         this.lostWinners = new LostWinners(context, hosts);
     }
 
-    /** Also while the task's host is silent: it may be stopping the task, so a refusal could be false. */
-    boolean canCommitWinner() {
-        return context.getLedger().hasFormat(Formats.RELEASE_0_3);
-    }
-
     boolean isHostSilent(TaskRecord task) {
         return hosts.isSilent(task.getPlacement().getSite());
     }
@@ -68,10 +62,8 @@ final class Preparations {
 
     /** Commits together with the stop, so that no later leader refuses a request that has stopped its task. */
     void saveUndecidedMove(TaskRecord task, Placement winner, OpenRequest request) {
-        if (context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
-            writer.saveTask(task.toBuilder()
-                    .setUndecidedMove(Preparation.newBuilder().setWinner(winner).setRequest(request)));
-        }
+        writer.saveTask(task.toBuilder()
+                .setUndecidedMove(Preparation.newBuilder().setWinner(winner).setRequest(request)));
     }
 
     void clearUndecidedMove(TaskRecord task) {
@@ -124,13 +116,6 @@ final class Preparations {
         if (isIrrevocable(task.getPreparation())) {
             hosts.instructHost(task);
         }
-    }
-
-    /** Returns whether the origin, the source and the winner all understand a preparation during which the source runs. */
-    boolean canKeepRunning(TaskRecord task, Placement winner) {
-        return context.getLedger().hasFormat(Formats.RELEASE_0_4)
-                && !hosts.lacksFormat(task.getPlacement().getSite(), Formats.RELEASE_0_4)
-                && hosts.hasFormat(winner.getSite(), Formats.RELEASE_0_4);
     }
 
     /** Returns whether the winner that prepares the task could be the answer to a request. Another site would need a fresh sample. */
@@ -201,8 +186,7 @@ final class Preparations {
                     // The loss of the winner's machine says nothing about the version.
                     if (Placements.isOwedNewSpec(failed)
                             && !failure.equals(Cutovers.MACHINE_LOST_FAILURE)
-                            && failed.getOwedMove().getSpec().equals(winner.getSpec())
-                            && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+                            && failed.getOwedMove().getSpec().equals(winner.getSpec())) {
                         failed.getOwedMoveBuilder().setPreparationFailed(true);
                     }
                     abortPreparation(failed.build(), AbortCause.ofFailure(failure));
@@ -316,9 +300,7 @@ final class Preparations {
         if (isBeyondLatencyLimit(task)) {
             return AbortCause.LATENCY_LIMIT;
         }
-        if (!hosts.acceptsCheckpoint(winner.getSite(), task.getCheckpoint())) {
-            return AbortCause.CHECKPOINT_TOO_LARGE;
-        }
+
         return forwarding.fits(Placements.replacePlacement(task.clone(), winner))
                 ? null
                 : AbortCause.NO_FORWARDING_UPLINK;

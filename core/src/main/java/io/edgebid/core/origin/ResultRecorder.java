@@ -4,9 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Checkpoint;
-import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.StateVersion;
@@ -92,7 +90,7 @@ public final class ResultRecorder {
             changed.setCheckpointError(task.getCheckpointError());
         }
         if (placed) {
-            changed.setPlacement(mergeProgress(task.getPlacement(), status, changed.getCheckpoint()));
+            changed.setPlacement(ReportedStatus.mergeProgress(task.getPlacement(), status, changed.getCheckpoint()));
         }
         if (!changed.build().equals(task)) {
             writer.saveTask(changed);
@@ -102,9 +100,7 @@ public final class ResultRecorder {
     /** Returns false for a late result whose loss has been reported, which a restored host sends again. */
     private boolean recordLoss(TaskRecord.Builder task, PlacementStatus status) {
         long fencingToken = Checkpoints.getVersion(status.getCheckpoint()).getFencingToken();
-        if (status.getAttempt().getId() != 0
-                || fencingToken == 0
-                || !context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        if (status.getAttempt().getId() != 0 || fencingToken == 0) {
             return true;
         }
         List<Long> tokens = List.copyOf(task.getLostStateFencingTokensList());
@@ -182,11 +178,5 @@ public final class ResultRecorder {
                         && status.getEpoch() <= task.getEpoch()
                 ? task
                 : null;
-    }
-
-    Placement mergeProgress(Placement placement, PlacementStatus status, Checkpoint stored) {
-        return context.getLedger().hasFormat(Formats.RELEASE_0_5)
-                ? ReportedStatus.mergeProgress(placement, status, stored)
-                : placement;
     }
 }

@@ -2,7 +2,6 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.PlacementStatus;
@@ -51,10 +50,7 @@ public final class StateFetches {
         fetchesByTaskId.putLast(status.getAttempt().getTaskId(), new Fetch(host, newest, context.getNowNanos()));
         TaskRecord task =
                 context.getLedger().getTasks().findById(status.getAttempt().getTaskId());
-        if (task != null
-                && (!task.hasPlacement() || status.getEpoch() < task.getEpoch())
-                && !task.getStateAwaited()
-                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+        if (task != null && (!task.hasPlacement() || status.getEpoch() < task.getEpoch()) && !task.getStateAwaited()) {
             writer.saveTask(task.toBuilder().setStateAwaited(true));
         }
     }
@@ -64,8 +60,7 @@ public final class StateFetches {
         Fetch fetch = fetchesByTaskId.get(task.getSpec().getId());
         if (fetch != null
                 && !isAbandoned(fetch)
-                && Checkpoints.hasNewerState(fetch.checkpoint(), task.getCheckpoint())
-                && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+                && Checkpoints.hasNewerState(fetch.checkpoint(), task.getCheckpoint())) {
             task.setStateAwaited(true);
         }
     }

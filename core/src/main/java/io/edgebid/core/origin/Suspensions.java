@@ -8,7 +8,6 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.MoveState.CuttingOver;
@@ -157,8 +156,7 @@ final class Suspensions {
         if (nowNanos + minDurationNanos >= cutoverNanos
                 || !(origin.getDriver().mayServe(task, /* startExpected= */ move.request != null && !move.isUpdate())
                         || Placements.isForFailedUpdate(task, winner))
-                || !origin.isSettled(task)
-                || !preparations.canKeepRunning(task, winner)) {
+                || !origin.isSettled(task)) {
             return false;
         }
         moves.accept(move, new Preparing(winner), winner);
@@ -194,8 +192,7 @@ final class Suspensions {
             // The task could not start again meanwhile, so the move continues as after a slow stop.
             return;
         }
-        // An older ledger cannot decide a move before its task has stopped.
-        boolean refusable = move.request != null && context.getLedger().hasFormat(Formats.RELEASE_0_3);
+        boolean refusable = move.request != null;
         SiteMessage.Builder message = Placements.createSuspend(task, refusable);
         message.getSuspendBuilder().setUnlessReady(move.skippedPreparation != null);
         context.send(task.getPlacement().getSite(), message);
@@ -248,13 +245,10 @@ final class Suspensions {
         if (!(move.getState() instanceof Suspending(Placement winner, long _))
                 || (move.request == null && context.getAge(move.startNanos) >= Timing.START_DEADLINE)
                 || !origin.isSettled(task)
-                || findRefusalReason(move, task, winner) != null
-                || !origin.getPreparations().canCommitWinner()) {
+                || findRefusalReason(move, task, winner) != null) {
             return false;
         }
-        if (move.skippedPreparation != null
-                && origin.getPreparations().isHostSilent(task)
-                && origin.getPreparations().canKeepRunning(task, winner)) {
+        if (move.skippedPreparation != null && origin.getPreparations().isHostSilent(task)) {
             // The task may have become ready. If it has stopped instead, that status begins the cutover.
             moves.accept(move, new Preparing(winner), winner);
             origin.getDriver().start(task, winner, move.describeRequest(), move.cutoverNanos);
@@ -290,9 +284,7 @@ final class Suspensions {
                 || (MoveState.of(task) instanceof Starting && (task.hasPreviousSpec() || task.hasSource()))) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
-        if (!origin.acceptsCheckpoint(task, winner)) {
-            return RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE;
-        }
+
         return origin.canForward(task, winner) ? null : RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
     }
 
@@ -337,7 +329,6 @@ final class Suspensions {
         String taskId = status.getAttempt().getTaskId();
         TaskRecord task = tasks.findById(taskId);
         if (task == null
-                || !context.getLedger().hasFormat(Formats.RELEASE_0_5)
                 || !Placements.matches(task.getPlacement(), site, status.getAttempt())
                 || status.getEpoch() != task.getEpoch()
                 || Placements.isOwedNewSpec(task)) {
@@ -352,8 +343,7 @@ final class Suspensions {
 
     /** A requested move is prepared instead, and completes when the machine answers or its lease is over. */
     boolean isBlockedByMachine(Move move, TaskRecord task) {
-        return isOnSilentMachine(task)
-                && (move.request == null || !origin.getPreparations().canCommitWinner());
+        return isOnSilentMachine(task) && move.request == null;
     }
 
     /** Unlike a machine that is only slow, this one is not worth waiting for before the move is prepared. */

@@ -3,7 +3,6 @@ package io.edgebid.core.origin;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
@@ -65,8 +64,7 @@ final class TaskWriter {
         }
         TaskRecord task = builder.build();
         if (previous != null && previous.getFirstEpoch() == task.getFirstEpoch()) {
-            if (!previous.getSpec().equals(task.getSpec())
-                    && context.getLedger().hasFormat(Formats.RELEASE_0_5)) {
+            if (!previous.getSpec().equals(task.getSpec())) {
                 // Lost entries may have placed an earlier version under any epoch up to the minimum.
                 long epoch = Math.max(
                         previous.getEpoch(), context.getLedger().getTasks().getMinimumEpoch());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.ClaimHandler;
@@ -128,9 +127,6 @@ public final class ClaimSender {
             claims.addQueries(demand.createAnnouncement());
             if (task.nomination != null && task.nomination.site().equals(site)) {
                 claims.addAnnouncements(demand.createAnnouncement().setMachine(task.nomination.machine()));
-            } else if (!context.isLocal(site) && !peers.getPeer(site).hasFormat(Formats.RELEASE_0_3)) {
-                // Such a site gives no quotes, and chooses the machines itself.
-                claims.addAnnouncements(demand.createAnnouncement());
             }
         }
     }

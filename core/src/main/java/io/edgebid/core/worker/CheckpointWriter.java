@@ -5,7 +5,6 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.Checkpoint;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +13,8 @@ final class CheckpointWriter {
     /** Every fourth periodic checkpoint. The rest of the 10 s that a crash may lose is for the way to the origin. */
     private static final long BLOB_INTERVAL = Timing.fromMillis(3500);
 
-    private static final String OLD_SITE_ERROR = "the latest checkpoint was dropped: it has more than "
-            + Checkpoints.MAX_INLINE_BYTES + " bytes, which needs release 0.3.0 on every voter of its site";
-
     private final BlobStore store;
-    private final BooleanSupplier blobsAccepted;
+
     private final LongConsumer onWritten;
     /** The newest state that a status can have: at most one of these two. */
     private ByteString inlineState = ByteString.EMPTY;
@@ -31,20 +27,16 @@ final class CheckpointWriter {
     private long writeNanos = Timing.NEVER;
 
     /** {@code onWritten} gets the time whenever the write of a blob has ended. */
-    CheckpointWriter(BlobStore store, BooleanSupplier blobsAccepted, LongConsumer onWritten) {
+    CheckpointWriter(BlobStore store, LongConsumer onWritten) {
         this.store = store;
-        this.blobsAccepted = blobsAccepted;
+
         this.onWritten = onWritten;
     }
 
     /** Replaces a state that cannot be stored with an error that says why. */
     TaskExecutor.Progress limitState(TaskExecutor.Progress progress) {
-        int size = progress.state().size();
-        if (size > Checkpoints.MAX_STATE_BYTES) {
-            return progress.withoutState(Checkpoints.TOO_LARGE_ERROR);
-        }
-        return size > Checkpoints.MAX_INLINE_BYTES && !blobsAccepted.getAsBoolean()
-                ? progress.withoutState(OLD_SITE_ERROR)
+        return progress.state().size() > Checkpoints.MAX_STATE_BYTES
+                ? progress.withoutState(Checkpoints.TOO_LARGE_ERROR)
                 : progress;
     }
 

@@ -223,8 +223,8 @@ final class ExecutionRunner {
             TaskExecutor.Execution started = prepared == null
                     ? startUnprepared(resolved, nowNanos, expiryNanos, onExecutionChanged)
                     : prepared.start(resolved, nowNanos, expiryNanos, onExecutionChanged);
-            CheckpointWriter checkpoints = new CheckpointWriter(
-                    blobs, leases::areBlobsAccepted, endNanos -> handleCheckpoint(executionId, endNanos));
+            CheckpointWriter checkpoints =
+                    new CheckpointWriter(blobs, endNanos -> handleCheckpoint(executionId, endNanos));
             execution = new RunningExecution(assignment, started, siteLease, checkpoints, nowNanos);
             running.put(executionId, execution);
             trackExpiry(execution);
@@ -240,9 +240,7 @@ final class ExecutionRunner {
 
     private TaskExecutor.Execution startUnprepared(
             Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onExecutionChanged) {
-        if (!models.mayStart(assignment)) {
-            return new RejectedExecution();
-        }
+
         models.makeRoom(assignment, nowNanos);
         return executor.start(assignment, nowNanos, expiryNanos, onExecutionChanged);
     }

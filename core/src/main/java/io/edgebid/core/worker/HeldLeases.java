@@ -19,7 +19,6 @@ final class HeldLeases {
     private final Map<LeaseId, SiteLease> siteLeases = new HashMap<>();
     private long leaseExpiryNanos = Timing.NEVER;
     private long fallbackExpiryNanos = Timing.NEVER;
-    private boolean blobsAccepted;
 
     /** {@code killMarginNanos} is that of {@link TaskExecutor#getKillMarginNanos}. */
     HeldLeases(long killMarginNanos) {
@@ -28,18 +27,13 @@ final class HeldLeases {
 
     void applyGrant(WorkerCommand command) {
         if (command.getWorkerLeaseNanos() > 0) {
-            blobsAccepted = command.getBlobsAccepted();
+
             leaseExpiryNanos = Math.max(leaseExpiryNanos, command.getLeaseStartNanos() + command.getWorkerLeaseNanos());
         }
         for (SiteLeaseDuration grant : command.getSiteLeasesList()) {
             SiteLease lease = getSiteLease(grant.getLease());
             lease.expiryNanos = Math.max(lease.expiryNanos, command.getLeaseStartNanos() + grant.getDurationNanos());
         }
-    }
-
-    /** Returns whether the latest grant came from a site that stores blobs. */
-    boolean areBlobsAccepted() {
-        return blobsAccepted;
     }
 
     /** Returns null for a task at its origin. */

@@ -101,16 +101,6 @@ final class ModelCache {
         evictExcess(assignment.getMachine(), assignment, nowNanos);
     }
 
-    /** Returns false if a leader that ignores weights, as that of release 0.3.0 does, has admitted too much. */
-    boolean mayStart(Assignment newTask) {
-        int machine = newTask.getMachine();
-        if (newTask.getWeightsCommitted() || !isOwnMachine(machine)) {
-            return true;
-        }
-        MachineMemory memory = new MachineMemory(executor, listTasks(machine, newTask), List.of());
-        return memory.getWeightsMib() == 0 || memory.getUsedMib() <= getMemoryMib(machine);
-    }
-
     /** Called once a task has ended, since its model may have been the one that could not be evicted. */
     void evictFromOverfullMachines(long nowNanos) {
         if (!overfullMachines.isEmpty()) {

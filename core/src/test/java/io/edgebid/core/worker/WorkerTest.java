@@ -260,8 +260,7 @@ class WorkerTest {
 
     @Test
     void stopIsReportedOnceItsLargeStateIsWritten() {
-        worker.handleCommand(
-                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
         executions.getFirst().state = LARGE_STATE;
         worker.shutDown(1, 0, () -> {});
         assertThat(reports).noneMatch(WorkerReport::getLeaseReleased);
@@ -276,8 +275,7 @@ class WorkerTest {
     @ParameterizedTest
     @EnumSource(names = {"STOP_REASON_CANCELLED", "STOP_REASON_SUSPENDED", "STOP_REASON_SHUTDOWN"})
     void cancellationIsReportedWithoutWaitingForABlob(StopReason firstReason) {
-        worker.handleCommand(
-                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
         executions.getFirst().state = LARGE_STATE;
 
         worker.handleCommand(createStop(2, firstReason), 1);
@@ -290,8 +288,7 @@ class WorkerTest {
 
     @Test
     void completionIsReportedWhileAPeriodicBlobIsBeingWritten() {
-        worker.handleCommand(
-                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
         ManualExecution execution = executions.getFirst();
         execution.state = LARGE_STATE;
         worker.step(fromMillis(1000));
@@ -357,8 +354,7 @@ class WorkerTest {
 
     @Test
     void checkpointRequestIsAnsweredOnceItsBlobIsWrittenAndItsRepetitionTakesNoNewState() {
-        worker.handleCommand(
-                createGrant(1, 0).setBlobsAccepted(true).addStarts(ASSIGNMENT).build(), 0);
+        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
         executions.getFirst().state = LARGE_STATE;
         WorkerCommand request = WorkerCommand.newBuilder()
                 .setTerm(1)
@@ -390,7 +386,6 @@ class WorkerTest {
         worker.handleCommand(createGrant(3, 100).setEvacuationContinues(true).build(), fromMillis(120));
         assertThat(events).containsExactly("start");
 
-        // As from a leader of release 0.3.0.
         worker.handleCommand(createGrant(4, 100).build(), fromMillis(130));
 
         assertThat(events).containsExactly("start", "STOP_REASON_SHUTDOWN");
@@ -419,7 +414,6 @@ class WorkerTest {
 
     private static WorkerCommand createStop(long sequenceNumber, StopReason reason) {
         return createGrant(sequenceNumber, 0)
-                .setBlobsAccepted(true)
                 .addStops(StopExecution.newBuilder().setExecutionId(1).setReason(reason))
                 .build();
     }

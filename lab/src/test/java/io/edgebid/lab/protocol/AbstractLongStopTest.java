@@ -7,11 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.simulation.CityFixture;
-import io.edgebid.lab.simulation.SimulatedCity;
-import io.edgebid.lab.simulation.Transmission;
 
 /** A city whose tasks take seconds to stop. */
 abstract class AbstractLongStopTest extends AbstractProtocolTest {
@@ -42,24 +39,6 @@ abstract class AbstractLongStopTest extends AbstractProtocolTest {
                         .setSubmit(SubmitTask.newBuilder()
                                 .setSpec(createTask(TASK))
                                 .setHost(HOST))));
-    }
-
-    /** Makes the site look like one of release 0.2.0, whose handling of confirms and suspends is the same. */
-    void hideFormatVersion(String site) {
-        city.interceptFrames(sent -> {
-            if (!sent.sender().site().equals(site) || !sent.frame().hasEnvelope()) {
-                return false;
-            }
-            Frame.Builder frame = sent.frame().toBuilder();
-            frame.getEnvelopeBuilder().clearFormatVersion();
-            Transmission changed = new Transmission(sent.sender(), sent.receiver(), frame.build());
-            SimulatedCity simulation = city.getSimulation();
-            simulation
-                    .getEvents()
-                    .schedule(
-                            Timing.fromMillis(5), () -> simulation.getNetwork().deliverFrame(changed));
-            return true;
-        });
     }
 
     static void assertPreparing(Answer answer, String expectedSite) {

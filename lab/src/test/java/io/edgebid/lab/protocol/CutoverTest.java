@@ -184,18 +184,4 @@ class CutoverTest extends AbstractCutoverTest {
         awaitGapMillis(1, 10_000);
         assertNoStateLost(TASK);
     }
-
-    @ParameterizedTest
-    @ValueSource(strings = {ORIGIN, HOST})
-    void siteOfAnEarlierReleaseMovesWithoutPreparation(String earlierSite) {
-        city = CityFixture.builder()
-                .addSite(createColdSite(ORIGIN))
-                .addSite(createColdSite(HOST))
-                .limitLedgerFormat(earlierSite, 3)
-                .startCity();
-        city.submitTask(ORIGIN, createCamera());
-        awaitReady(TASK);
-
-        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
-    }
 }

@@ -7,13 +7,11 @@ import io.edgebid.core.model.Device;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
-import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DeviceView;
 import io.edgebid.core.proto.DrainRequest;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.Outcome;
@@ -24,8 +22,6 @@ import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
-import io.edgebid.lab.simulation.SimulatedCity;
-import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -309,36 +305,6 @@ class DeviceAdmissionTest {
         city.advanceMillis(3000);
 
         assertThat(getCommittedMemoryMib()).isEqualTo(4096 + 2 * 1024);
-    }
-
-    @Test
-    void workerRejectsWeightsThatALeaderOfAnEarlierReleaseHasIgnored() {
-        city = CityFixture.builder().addSite(createSite(1, null)).startCity();
-        setServer(MEMORY_MIB - 1024, 8);
-        city.interceptFrames(sent -> {
-            Frame.Builder frame = sent.frame().toBuilder();
-            if (frame.getWorkerReport().getModelServersCount() > 0) {
-                frame.getWorkerReportBuilder().clearModelServers();
-            } else if (frame.getWorkerCommand().getStartsList().stream().anyMatch(Assignment::getWeightsCommitted)) {
-                frame.getWorkerCommandBuilder()
-                        .getStartsBuilderList()
-                        .forEach(Assignment.Builder::clearWeightsCommitted);
-            } else {
-                return false;
-            }
-            Transmission changed = new Transmission(sent.sender(), sent.receiver(), frame.build());
-            SimulatedCity simulation = city.getSimulation();
-            simulation.getEvents().schedule(0, () -> simulation.getNetwork().deliverFrame(changed));
-            return true;
-        });
-        city.advanceMillis(1000);
-
-        place("fitting", 1);
-        place("excess", 1);
-        city.advanceMillis(1000);
-
-        assertThat(city.getTask("a", "fitting").getLastFailure()).isEmpty();
-        assertThat(city.getTask("a", "excess").getLastFailure()).contains("lacks the memory");
     }
 
     @Test

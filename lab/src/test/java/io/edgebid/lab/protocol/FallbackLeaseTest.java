@@ -8,7 +8,6 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
@@ -244,36 +243,6 @@ class FallbackLeaseTest extends AbstractProtocolTest {
     }
 
     @Test
-    void machineOfAnEarlierReleaseIsNoMember() {
-        city = CityFixture.builder().addSite(ORIGIN, 6, 16).addSites(HOST).startCity();
-        city.getNode(ORIGIN, 5).restart(DiskState.INTACT);
-        city.interceptFrames(
-                sent -> sent.sender().equals(city.getNode(ORIGIN, 5).getId()) && downgradeFrame(sent));
-        city.advanceMillis(5000);
-        submitTasks(6);
-
-        cutPower(0, 1);
-        city.advanceMillis(10_000);
-
-        assertUninterrupted(2, 3, 4);
-        assertThat(city.listRunningSites("camera-5")).isEmpty();
-    }
-
-    @Test
-    void siteWithAnOlderVoterHasNoCommittee() {
-        city = CityFixture.builder()
-                .addSite(ORIGIN, 5, 16)
-                .limitLedgerFormat(ORIGIN, 3)
-                .startCity();
-        submitTasks(5);
-
-        cutPower(0, 1);
-        city.advanceMillis(3500);
-
-        assertThat(city.listRunningSites("camera-4")).isEmpty();
-    }
-
-    @Test
     void siteWithALeaderSendsNoCommitteeFrames() {
         startSite(8);
         FrameCapture frames = city.recordFrames(sent -> sent.frame().hasCommittee());
@@ -282,19 +251,6 @@ class FallbackLeaseTest extends AbstractProtocolTest {
         city.advanceMillis(20_000);
 
         assertThat(frames.listFrames()).isEmpty();
-    }
-
-    /** Withholds what release 0.3.0 would not send, and delivers its version of a report instead. */
-    private boolean downgradeFrame(Transmission sent) {
-        if (sent.frame().hasWorkerReport()) {
-            Frame.Builder frame = sent.frame().toBuilder();
-            frame.getWorkerReportBuilder().setFormatVersion(3);
-            Transmission changed = new Transmission(sent.sender(), sent.receiver(), frame.build());
-            city.getSimulation()
-                    .getEvents()
-                    .schedule(0, () -> city.getSimulation().getNetwork().deliverFrame(changed));
-        }
-        return sent.frame().hasWorkerReport() || sent.frame().hasCommittee();
     }
 
     private void startSite(int machineCount) {

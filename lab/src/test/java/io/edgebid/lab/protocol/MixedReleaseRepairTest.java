@@ -8,83 +8,41 @@ import io.edgebid.lab.simulation.CityFixture;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A leader of release 0.4.0 would not continue a reconciliation, so such a node must not vote during one. */
+/** A site is repaired during its upgrade, by a node that is ahead of the others. */
 class MixedReleaseRepairTest extends AbstractRepairTest {
     @BeforeEach
     void startMixedCity() {
         city = CityFixture.builder()
                 .addSites(ORIGIN, HOST, WITNESS)
-                .limitLedgerFormat(ORIGIN, Formats.RELEASE_0_4)
+                .limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5)
                 .startCity();
+    }
+
+    @Test
+    void olderNodesVoteAfterARestore() throws IOException {
         backUpSite(ORIGIN);
-        // The reconciliation cannot end while two sites are unreachable.
-        city.partitionSites(ORIGIN);
-    }
-
-    @Test
-    void olderNodesVoteOnlyOnceARestoredSiteHasReconciled() throws IOException {
         stopSite(ORIGIN);
         restoreSite(ORIGIN);
-        assertThatOlderNodesVoteOnlyAfterTheCut();
+
+        assertThatAllNodesVote();
     }
 
     @Test
-    void restartDuringTheReconciliationAdmitsNoOlderNode() throws IOException {
-        stopSite(ORIGIN);
-        restoreSite(ORIGIN);
-        city.advanceMillis(5000);
-        restartSite(ORIGIN);
-        assertThatOlderNodesVoteOnlyAfterTheCut();
-    }
-
-    @Test
-    void olderNodesVoteOnlyOnceAForcedRecoveryHasReconciled() {
+    void olderNodesThatReturnLongAfterAForcedRecoveryVote() {
         stopSite(ORIGIN);
         city.getNode(ORIGIN, 0).restart(DiskState.INTACT);
-        city.listNodes(ORIGIN).stream().skip(1).forEach(node -> node.restart(DiskState.EMPTY));
         city.advanceMillis(2000);
         city.getNode(ORIGIN, 0).forceRecovery(_ -> {});
-        assertThatOlderNodesVoteOnlyAfterTheCut();
-    }
-
-    @Test
-    void olderNodesThatReturnDuringTheReconciliationVoteAfterIt() throws IOException {
-        restartSoleVoterAlone();
-        city.listNodes(ORIGIN).stream().skip(1).forEach(node -> node.restart(DiskState.INTACT));
-        assertThatOlderNodesVoteOnlyAfterTheCut();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a sole voter raises the format if it has heard no older node since its start",
-            withExceptions = AssertionError.class)
-    void olderNodesThatReturnAfterTheReconciliationVote() throws IOException {
-        restartSoleVoterAlone();
-        city.healCuts();
         city.advanceMillis(15_000);
+        assertThat(city.getNode(ORIGIN, 0).getStatus().voter()).isTrue();
 
         city.listNodes(ORIGIN).stream().skip(1).forEach(node -> node.restart(DiskState.INTACT));
-        city.advanceMillis(15_000);
 
-        assertThat(city.listNodes(ORIGIN)).map(node -> node.getStatus().voter()).containsExactly(true, true, true);
+        assertThatAllNodesVote();
     }
 
-    private void restartSoleVoterAlone() throws IOException {
-        stopSite(ORIGIN);
-        restoreSite(ORIGIN);
-        city.advanceMillis(5000);
-        stopSite(ORIGIN);
-        city.getNode(ORIGIN, 0).restart(DiskState.INTACT);
-        city.advanceMillis(5000);
-    }
-
-    private void assertThatOlderNodesVoteOnlyAfterTheCut() {
-        city.advanceMillis(10_000);
-        assertThat(city.listNodes(ORIGIN)).map(node -> node.getStatus().voter()).containsExactly(true, false, false);
-
-        city.healCuts();
+    private void assertThatAllNodesVote() {
         city.advanceMillis(15_000);
         assertThat(city.listNodes(ORIGIN)).map(node -> node.getStatus().voter()).containsExactly(true, true, true);
         submitToHost();

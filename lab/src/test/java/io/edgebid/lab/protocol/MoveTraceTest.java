@@ -244,32 +244,6 @@ class MoveTraceTest extends AbstractCutoverTest {
                 """);
     }
 
-    @Test
-    void winnerOfTheEarlierRelease() {
-        startTaskAtOrigin(3000);
-        hideFormatVersion(HOST);
-        startTrace();
-
-        recordAnswer(city.offloadTask(ORIGIN, TASK));
-
-        assertTrace("""
-                origin > host: announcement
-                host: hold capacity
-                host > origin: bid, accepted
-                origin > host: confirm epoch 1, without a lease
-                origin > host: suspend epoch 1
-                host: commit capacity
-                host > origin: status confirmed, epoch 1
-                host > origin: status suspended, epoch 1
-                answer: preparing
-                origin: stop execution
-                origin > host: confirm epoch 2
-                host: start execution
-                host > origin: status ready, epoch 2
-                origin: release capacity
-                """);
-    }
-
     private void startTrace() {
         city.advanceMillis(100);
         city.getSimulation().addListener(new SimulationListener() {

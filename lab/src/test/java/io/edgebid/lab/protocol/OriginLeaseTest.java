@@ -1,6 +1,5 @@
 package io.edgebid.lab.protocol;
 
-import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static io.edgebid.lab.simulation.CityFixture.isFrom;
@@ -8,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.SitePolicy.OnOriginUnreachable;
-import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
@@ -149,20 +147,6 @@ class OriginLeaseTest extends AbstractProtocolTest {
                 .filteredOn(SiteMessage::hasAnnouncement)
                 .extracting(message -> message.getAnnouncement().getSpec().hasOriginLeaseRequired())
                 .containsExactly(false, true);
-    }
-
-    @Test
-    void siteWithAnOlderVoterTakesNoReturningTask() {
-        city = CityFixture.builder()
-                .addSites(ORIGIN, HOST)
-                .limitLedgerFormat(HOST, 3)
-                .startCity();
-
-        assertRefused(submitToHost(ORIGIN, createReturningTask(TASK), HOST), REFUSAL_REASON_NO_CAPACITY);
-        assertError(
-                city.awaitReply(city.startSubmit(HOST, createReturningTask(TASK))),
-                ErrorCode.ERROR_CODE_INVALID_REQUEST);
-        assertPlaced(submitToHost(ORIGIN, createTask(OTHER_TASK), HOST), HOST);
     }
 
     private static TaskSpec.Builder createReturningTask(String id) {

@@ -5,7 +5,6 @@ import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Frame;
@@ -15,17 +14,9 @@ import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.Transmission;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pending task's working version loses every race for a bidder's capacity, and its failed version would win each. */
 class PreferredSpecTest extends AbstractUpdateTest {
-    private static final class FailedVersionException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        FailedVersionException() {
-            super("the version that failed to prepare has replaced the working one");
-        }
-    }
 
     PreferredSpecTest() {
         stateSize = 100;
@@ -33,23 +24,10 @@ class PreferredSpecTest extends AbstractUpdateTest {
 
     @Test
     void workingVersionRestarts() {
-        assertWorkingVersionRestarts(Formats.RELEASE_0_5);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a bidder of release 0.4.0 ignores Announcement.preferred_spec",
-            withExceptions = FailedVersionException.class)
-    void workingVersionRestartsAtABidderOfAnOlderRelease() {
-        assertWorkingVersionRestarts(Formats.RELEASE_0_4);
-    }
-
-    private void assertWorkingVersionRestarts(int bidderFormat) {
         startCity(CityFixture.builder()
                 .addSite(ORIGIN, 3, 0)
                 .addSite(createSiteWithPolicy(HOST, 1, NO_CACHE))
-                .addSite(createSiteWithPolicy(SPARE, 1, NO_CACHE))
-                .limitLedgerFormat(SPARE, bidderFormat));
+                .addSite(createSiteWithPolicy(SPARE, 1, NO_CACHE)));
         assertPlaced(submitToHost(ORIGIN, createTask(TASK), HOST), HOST);
         awaitReady(TASK);
         failPreparations(SPARE, 100);
@@ -58,7 +36,7 @@ class PreferredSpecTest extends AbstractUpdateTest {
 
         CityFixture.FrameCapture announcements = city.interceptFrames(
                 isTo(SPARE).and(hasMessage(SiteMessage::hasAnnouncement)).and(sent -> {
-                    deliverChangedAnnouncements(sent, bidderFormat);
+                    deliverChangedAnnouncements(sent);
                     return true;
                 }));
         city.getNode(HOST, WORKER).kill();
@@ -69,22 +47,18 @@ class PreferredSpecTest extends AbstractUpdateTest {
         assertThat(announcements.listMessages())
                 .as("the failed version was announced")
                 .anyMatch(message -> message.getAnnouncement().hasPreferredSpec());
-        if (!getTask().getSpec().getModel().equals(createTask(TASK).getModel())) {
-            throw new FailedVersionException();
-        }
+        assertThat(getTask().getSpec().getModel()).isEqualTo(createTask(TASK).getModel());
         assertRunningAt(TASK, SPARE);
     }
 
     /** The bidder declines each recovery, as if another task had just taken its only slot, and is not asked again. */
-    private void deliverChangedAnnouncements(Transmission sent, int bidderFormat) {
+    private void deliverChangedAnnouncements(Transmission sent) {
         Frame.Builder frame = sent.frame().toBuilder();
         for (SiteMessage.Builder message : frame.getEnvelopeBuilder().getMessagesBuilderList()) {
             if (message.hasAnnouncement()) {
                 Announcement.Builder announcement = message.getAnnouncementBuilder();
                 if (announcement.getCause() == MoveCause.MOVE_CAUSE_RECOVERY) {
                     announcement.getSpecBuilder().addAllowedDistricts("elsewhere");
-                } else if (bidderFormat < Formats.RELEASE_0_5) {
-                    announcement.clearPreferredSpec();
                 }
             }
         }

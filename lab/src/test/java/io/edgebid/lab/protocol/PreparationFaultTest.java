@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientRequest;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.simulation.CityFixture;
@@ -139,28 +138,6 @@ class PreparationFaultTest extends AbstractLongStopTest {
         city.advanceMillis(2000);
         prepares.deliverFrames();
         city.advanceMillis(STOP_MILLIS);
-
-        assertExecutionSites(TASK, ORIGIN, HOST);
-    }
-
-    @Test
-    void winnerOfTheEarlierReleaseStartsNothingIfItMissesTheSuspend() {
-        startTaskAtOrigin(STOP_MILLIS);
-        hideFormatVersion(HOST);
-        FrameCapture prepares = city.interceptFrames(hasMessage(SiteMessage::hasSuspend));
-        var offload = city.startOffload(ORIGIN, TASK);
-        Transmission prepare = prepares.awaitFrame();
-        Frame.Builder truncated = prepare.frame().toBuilder();
-        truncated.getEnvelopeBuilder().removeMessages(prepare.listSiteMessages().size() - 1);
-
-        city.getSimulation()
-                .getNetwork()
-                .deliverFrame(new Transmission(prepare.sender(), prepare.receiver(), truncated.build()));
-        city.awaitAnswer(offload);
-        city.advanceMillis(STOP_MILLIS);
-        assertExecutionSites(TASK, ORIGIN);
-        prepares.stopCapture();
-        city.advanceMillis(1000);
 
         assertExecutionSites(TASK, ORIGIN, HOST);
     }

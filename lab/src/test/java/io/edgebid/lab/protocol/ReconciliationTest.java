@@ -356,12 +356,12 @@ class ReconciliationTest extends AbstractRepairTest {
         city.advanceMillis(15_000);
     }
 
-    /** A site with a voter of release 0.4.0 keeps that release's ledger format. */
+    /** A site with a voter of release 0.5.0 keeps that release's ledger format. */
     @Test
     void siteWithAnOlderLedgerFormatKeepsItsGuestsAtFailoversAfterARestore() throws IOException {
         city = CityFixture.builder()
                 .addSites(ORIGIN, HOST, WITNESS)
-                .limitLedgerFormat(HOST, Formats.RELEASE_0_4)
+                .limitLedgerFormat(HOST, Formats.RELEASE_0_5)
                 .startCity();
         backUpSite(HOST);
         stopSite(HOST);

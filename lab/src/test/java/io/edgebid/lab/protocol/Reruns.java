@@ -18,9 +18,7 @@ final class Reruns {
         states.listExecutions(taskId)
                 .forEach(execution -> specsByToken.put(
                         execution.getAssignment().getFencingToken(),
-                        execution.getAssignment().getSpec().toBuilder()
-                                .clearBlobsRequired()
-                                .build()));
+                        execution.getAssignment().getSpec()));
         List<Execution> executions = city.listExecutions(taskId);
         return executions.stream()
                 .filter(completed -> executions.stream()

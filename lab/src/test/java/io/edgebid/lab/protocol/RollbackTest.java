@@ -5,10 +5,8 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.DrainRequest;
-import io.edgebid.core.proto.Frame;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
@@ -175,50 +173,6 @@ class RollbackTest extends AbstractRepairTest {
 
         assertThat(assignments.listFrames()).isEmpty();
         assignments.awaitFrame();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a ledger of release 0.4.0 has no positions that other sites could report",
-            withExceptions = AssertionError.class)
-    void originOfRelease04StartsNothingBesideATaskThatHasMoved() {
-        city = CityFixture.builder()
-                .addSites(ORIGIN, HOST)
-                .addSite(WITNESS, 3, 0)
-                .limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5 - 1)
-                .startCity();
-        offloadTaskAfterSnapshot();
-        city.cutLink(ORIGIN, HOST);
-
-        restartSite(ORIGIN, DiskState.STALE);
-        city.advanceMillis(15_000);
-
-        assertThat(city.listRunningSites(TASK)).hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a peer of release 0.4.0 reports no positions",
-            withExceptions = AssertionError.class)
-    void originWithAWitnessOfRelease04StartsNothingBesideATaskThatHasMoved() {
-        moveTaskAfterSnapshot();
-        city.cutLink(ORIGIN, HOST);
-        city.interceptFrames(sent -> {
-            if (!sent.sender().site().equals(WITNESS) || !sent.frame().hasEnvelope()) {
-                return false;
-            }
-            Frame.Builder frame = sent.frame().toBuilder();
-            frame.getEnvelopeBuilder().clearPosition().clearUncheckedPositions();
-            city.getSimulation()
-                    .getNetwork()
-                    .deliverFrame(new Transmission(sent.sender(), sent.receiver(), frame.build()));
-            return true;
-        });
-
-        restartSite(ORIGIN, DiskState.STALE);
-        city.advanceMillis(15_000);
-
-        assertThat(city.listRunningSites(TASK)).hasSize(1);
     }
 
     @Test

@@ -4,27 +4,20 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Directory;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of a site's default of {@code on_origin_unreachable}. */
 class SiteDefaultTest extends AbstractUpdateTest {
-    @ParameterizedTest
-    @ValueSource(ints = {Formats.RELEASE_0_4, Formats.RELEASE_0_5})
-    void changedDefaultAppliesOnlyToLaterSubmissions(int submissionFormat) {
-        CityFixture.Builder builder =
-                CityFixture.builder().addSites(ORIGIN).limitLedgerFormat(ORIGIN, submissionFormat);
-        city = builder.startCity();
+    @Test
+    void changedDefaultAppliesOnlyToLaterSubmissions() {
+        city = CityFixture.builder().addSites(ORIGIN).startCity();
         city.submitTask(ORIGIN, createTask(TASK));
         city.submitTask(ORIGIN, createTask("explicit").setOriginLeaseRequired(true));
-        builder.limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5);
+
         city.advanceMillis(2000);
         changeDefaultToReturn();
 
@@ -36,25 +29,6 @@ class SiteDefaultTest extends AbstractUpdateTest {
         assertThat(ids)
                 .map(id -> city.getTask(ORIGIN, id).getSpec().getOriginLeaseRequired())
                 .containsExactly(false, false, true);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: ledger format 4 does not record whether a task's value was the site's default",
-            withExceptions = AssertionError.class)
-    void defaultThatChangedBeforeTheUpgradeUpdatesNoTask() {
-        CityFixture.Builder builder =
-                CityFixture.builder().addSites(ORIGIN).limitLedgerFormat(ORIGIN, Formats.RELEASE_0_4);
-        city = builder.startCity();
-        city.submitTask(ORIGIN, createTask(TASK));
-        changeDefaultToReturn();
-        builder.limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5);
-        city.advanceMillis(2000);
-
-        putTask(createTask(TASK));
-        city.advanceMillis(5000);
-
-        assertExecutionSites(TASK, ORIGIN);
     }
 
     private void changeDefaultToReturn() {

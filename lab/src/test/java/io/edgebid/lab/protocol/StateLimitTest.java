@@ -4,7 +4,6 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Formats;
 import io.edgebid.lab.simulation.CityFixture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -13,7 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StateLimitTest extends AbstractCheckpointTest {
     @Test
     void stateOverTheLimitIsShownAsLost() {
-        stopNodeOfTask(Checkpoints.MAX_STATE_BYTES + 1, Formats.RELEASE_0_5);
+        stopNodeOfTask(Checkpoints.MAX_STATE_BYTES + 1);
 
         assertThat(hasReportedLoss(TASK)).isTrue();
     }
@@ -21,31 +20,14 @@ class StateLimitTest extends AbstractCheckpointTest {
     @Test
     @ExpectedToFail(value = "Known issue: a state has at most 1 MiB", withExceptions = AssertionError.class)
     void stateOverTheLimitSurvives() {
-        stopNodeOfTask(Checkpoints.MAX_STATE_BYTES + 1, Formats.RELEASE_0_5);
+        stopNodeOfTask(Checkpoints.MAX_STATE_BYTES + 1);
 
         assertNoStateLost(TASK);
     }
 
-    @Test
-    void largeStateInALedgerOfRelease02IsShownAsLost() {
-        stopNodeOfTask(Checkpoints.MAX_INLINE_BYTES + 1, Formats.RELEASE_0_2);
-
-        assertThat(hasReportedLoss(TASK)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a voter of release 0.2.0 stores no blob",
-            withExceptions = AssertionError.class)
-    void largeStateInALedgerOfRelease02Survives() {
-        stopNodeOfTask(Checkpoints.MAX_INLINE_BYTES + 1, Formats.RELEASE_0_2);
-
-        assertNoStateLost(TASK);
-    }
-
-    private void stopNodeOfTask(int size, int ledgerFormat) {
+    private void stopNodeOfTask(int size) {
         stateSize = size;
-        startCity(CityFixture.builder().addSite(ORIGIN, 4, 1).limitLedgerFormat(ORIGIN, ledgerFormat));
+        startCity(CityFixture.builder().addSite(ORIGIN, 4, 1));
         city.submitPinnedTask(ORIGIN, createTask(TASK), WORKER);
         city.advanceMillis(6000);
         awaitNextExecution(() -> city.getNode(ORIGIN, WORKER).shutDown(0), 10_000);

@@ -6,7 +6,6 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
@@ -20,7 +19,6 @@ import io.edgebid.core.proto.TaskSpecs;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
-import io.edgebid.lab.recorder.LedgerLine.Cause;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
@@ -76,16 +74,6 @@ class UpdateTest extends AbstractProtocolTest {
 
         city.runUntil(() -> getTask().getSite().equals(HOST) && getTask().getReady(), 10_000);
         assertCommittedSlots(0, 4);
-    }
-
-    @Test
-    void hostWithAnOlderVoterDoesNotLogTheCause() {
-        startTaskIn(CityFixture.builder().limitLedgerFormat(HOST, Formats.RELEASE_0_3));
-
-        assertThat(putTask(createTask(TASK).setAcceleratorSlots(4)).getSite()).isEqualTo(HOST);
-
-        assertCommittedSlots(0, 4);
-        assertThat(city.listLedgerLines(HOST)).isNotEmpty().allMatch(line -> line.cause() == Cause.UNSPECIFIED);
     }
 
     @Test

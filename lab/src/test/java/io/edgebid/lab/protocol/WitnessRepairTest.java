@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lease keeps a task at one site while its witnesses are removed, restored and lost. */
 class WitnessRepairTest extends AbstractRepairTest {
@@ -142,9 +141,6 @@ class WitnessRepairTest extends AbstractRepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a witness cannot tell its upgrade from a rollback to disks of release 0.4.0",
-            withExceptions = AssertionError.class)
     void upgradedWitnessRenewsTheLeaseOfAnOriginThatIsDown() {
         stopOriginBesideAnOldWitness();
 
@@ -177,7 +173,7 @@ class WitnessRepairTest extends AbstractRepairTest {
         city = CityFixture.builder()
                 .addSites(ORIGIN, HOST)
                 .addSite(WITNESS, 3, 0)
-                .limitLedgerFormat(WITNESS, Formats.RELEASE_0_4)
+                .limitLedgerFormat(WITNESS, Formats.RELEASE_0_5)
                 .startCity();
         submitToHost();
     }

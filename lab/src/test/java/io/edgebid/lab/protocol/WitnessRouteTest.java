@@ -38,22 +38,6 @@ class WitnessRouteTest extends AbstractCheckpointTest {
     }
 
     @Test
-    void stateAvoidsAWitnessOfAnOldRelease() {
-        String witness = startTaskAndFindFirstWitness();
-        hideFormatVersion(witness);
-        city.advanceMillis(5000);
-        city.cutLink(ORIGIN, HOST);
-        FrameCapture relayed = city.recordFrames(isTo(witness)
-                .and(hasMessage(message ->
-                        message.getRelayedStatus().getStatus().getCheckpoint().hasBlob())));
-
-        awaitNextExecution(this::shutDownHost, 30_000);
-
-        assertThat(relayed.listFrames()).isEmpty();
-        assertNoStateLost(TASK);
-    }
-
-    @Test
     void originWaitsForAStateThatTheWitnessIsStillFetching() {
         String witness = startTaskAndFindFirstWitness();
         city.cutLink(ORIGIN, HOST);

@@ -266,11 +266,6 @@ public final class CityFixture {
         });
     }
 
-    /** As {@link Builder#limitLedgerFormat}, for a site that is about to restart with empty disks. */
-    public void downgradeSite(String site, int format) {
-        ledgerFormatsBySite.put(site, format);
-    }
-
     /** Ends {@link Builder#limitLedgerFormat}, as the last step of a rolling upgrade does. */
     public void upgradeSite(String site) {
         ledgerFormatsBySite.remove(site);

@@ -291,10 +291,8 @@ final class GroupRecovery {
     }
 
     private void foundGroup(SequencedSet<Integer> nodes) {
-        List<Integer> voters = nodes.stream()
-                .filter(this::canBeFirstVoter)
-                .limit(Site.VOTER_COUNT)
-                .toList();
+        List<Integer> voters = nodes.stream().limit(Site.VOTER_COUNT).toList();
+
         LOGGER.info(
                 "{} starts group {} with voters {}",
                 local.getId(),
@@ -308,14 +306,6 @@ final class GroupRecovery {
         }
         local.foundGroup(voters.stream().map(this::getMember).toList());
         searching = false;
-    }
-
-    /** A new history begins with a reconciliation, which a leader of an earlier release might not continue. */
-    private boolean canBeFirstVoter(int node) {
-        return node == local.getId().index()
-                || !isNewHistory(local.getFence().getGroup())
-                || peers.getFormatVersion(peers.getEndpoint(node))
-                        >= local.getReplica().getFormatVersion();
     }
 
     private boolean hasCompetingFence(PeerStatus status) {

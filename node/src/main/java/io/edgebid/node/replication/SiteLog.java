@@ -296,13 +296,9 @@ public final class SiteLog implements ReplicatedLog {
         if (member == null) {
             return 0;
         }
-        int version = member.getState().remoteMembers().stream()
+        return member.getState().remoteMembers().stream()
                 .mapToInt(endpoint -> peers.getFormatVersion((Endpoint) endpoint))
                 .reduce(local.getReplica().getFormatVersion(), Math::min);
-        // A group that lacks voters, as after a forced recovery, must still be able to take the other nodes.
-        return member.getState().votingMemberCount() < Site.VOTER_COUNT
-                ? peers.streamFormatVersions(local.getOtherNodes()).reduce(version, Math::min)
-                : version;
     }
 
     @Override

@@ -4,14 +4,11 @@ import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.proto.PeerStatus;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** The statuses that other nodes of the site sent within the last second, and what each one's latest message advertises. */
 final class StatusTable {
@@ -61,11 +58,6 @@ final class StatusTable {
     int getFormatVersion(Endpoint endpoint) {
         AdvertisedFormat format = formatsByNode.get(endpoint.node());
         return format != null && format.incarnation() == endpoint.incarnation() ? format.version() : 0;
-    }
-
-    /** Returns the format that each of {@code nodes} advertised last, for those that this process has heard. */
-    IntStream streamFormatVersions(List<Integer> nodes) {
-        return nodes.stream().map(formatsByNode::get).filter(Objects::nonNull).mapToInt(AdvertisedFormat::version);
     }
 
     void expireStatuses() {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.edgebid.core.ledger.Ledger;
-import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReference;
@@ -94,8 +93,7 @@ final class LedgerReplica implements Replica {
 
     @Override
     public int getStateFormatVersion() {
-        // Release 0.4.0 does not reconcile, so its leader would start tasks beside the forgotten executions.
-        return Math.max(ledger.getFormatVersion(), ledger.mayLackEntries() ? Formats.RELEASE_0_5 : 0);
+        return ledger.getFormatVersion();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.edgebid.node.validation;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Replies;
@@ -42,7 +43,9 @@ public final class FrameFilter {
 
     /** Returns a frame with the same kind of body that satisfies the {@link FrameRules}, or null. */
     public @Nullable Frame filterFrame(NodeId sender, Frame frame) {
-        FrameValidator.Result result = FrameValidator.validateFrame(frame, self.site());
+        FrameValidator.Result result = isFromUnsupportedRelease(frame)
+                ? new FrameValidator.Result(null, "its site or node must be upgraded to release 0.5.0 or later")
+                : FrameValidator.validateFrame(frame, self.site());
         Frame valid = result.frame();
         String problem = result.problem();
         if (problem == null) {
@@ -59,6 +62,15 @@ public final class FrameFilter {
             return createErrorReply(frame.getReply().getCallId(), "its leader's reply", problem);
         }
         return valid;
+    }
+
+    /** Such a peer would ignore fields that keep a task from running twice, or from losing its state. */
+    private static boolean isFromUnsupportedRelease(Frame frame) {
+        if (frame.hasWorkerReport()) {
+            return frame.getWorkerReport().getFormatVersion() < Formats.RELEASE_0_5;
+        }
+        return (frame.hasEnvelope() || frame.hasRelayed())
+                && getEnvelope(frame).getFormatVersion() < Formats.RELEASE_0_5;
     }
 
     /** Silence would cost the origin a timeout, and make this site look unreachable. */
