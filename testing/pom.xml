@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.edgebid</groupId>
     <artifactId>edgebid</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>edgebid-testing</artifactId>
   <description>What the tests of several modules share. It is not distributed.</description>

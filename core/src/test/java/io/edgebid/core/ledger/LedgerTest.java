@@ -172,7 +172,7 @@ class LedgerTest {
                 .build();
 
         assertThatThrownBy(() -> Ledger.restore(SITE, future, 0, _ -> {}))
-                .hasMessage("ledger format version must be from 1 to 5, got 6");
+                .hasMessage("ledger format version must be from 1 to 6, got 7");
     }
 
     @Test

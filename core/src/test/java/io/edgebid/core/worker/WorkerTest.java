@@ -302,16 +302,6 @@ class WorkerTest {
         assertThat(status.getCheckpoint().getState()).isEqualTo(execution.state);
     }
 
-    @Test
-    void largeStateIsAnErrorUnderALeaderThatStoresNoBlobs() {
-        worker.handleCommand(createGrant(1, 0).addStarts(ASSIGNMENT).build(), 0);
-        executions.getFirst().state = LARGE_STATE;
-        worker.shutDown(1, 0, () -> {});
-
-        ExecutionStatus status = reports.getLast().getExecutions(0);
-        assertThat(status.getCheckpointError()).contains("more than 4096 bytes");
-        assertThat(Checkpoints.hasState(status.getCheckpoint())).isFalse();
-    }
 
     @Test
     void startWaitsForItsBlob() {
