@@ -93,8 +93,11 @@ public final class ModelTable {
         TaskSpec spec = reservation.getSpec();
         long loadNanos = estimateLoadNanos(machine, reservation.getDeviceIdsList(), spec);
         // A server takes time to restore any task. Of simulated tasks, only a chat does.
-        boolean restores = workers.runsProcesses(machine) || spec.getKind() == TaskKind.TASK_KIND_CHAT;
-        return new Readiness(loadNanos > 0 || (restores && workers.keepsModel(machine, spec.getModel())), loadNanos);
+        boolean restores =
+                workers.getCapabilities().runsProcesses(machine) || spec.getKind() == TaskKind.TASK_KIND_CHAT;
+        return new Readiness(
+                loadNanos > 0 || (restores && workers.getCapabilities().keepsModel(machine, spec.getModel())),
+                loadNanos);
     }
 
     /** Lists a machine's models, with the time that each still needs to load. */
@@ -137,17 +140,17 @@ public final class ModelTable {
 
     /** Without shared weights, a loaded model is assumed to need as much as one of its tasks. */
     int estimateIdleMemoryMib(int machine, ModelSpec spec) {
-        ModelServerLimits server = workers.findModelServer(machine, spec.getModel());
+        ModelServerLimits server = workers.getCapabilities().findModelServer(machine, spec.getModel());
         return server != null && server.getWeightsMib() > 0 ? server.getWeightsMib() : spec.getMemoryMib();
     }
 
     /** Returns the devices with the most room that lack the model, or null if the machine cannot load another copy. */
     @Nullable
     List<String> chooseDevices(int machine, ModelSpec spec) {
-        if (!workers.keepsModel(machine, spec.getModel())) {
+        if (!workers.getCapabilities().keepsModel(machine, spec.getModel())) {
             return null;
         }
-        List<List<String>> choices = workers.runsProcesses(machine)
+        List<List<String>> choices = workers.getCapabilities().runsProcesses(machine)
                 ? capacity.getDeviceUsage(machine).listChoices(spec.getAcceleratorSlots(), _ -> true)
                 : List.of(List.of());
         for (List<String> deviceIds : choices.reversed()) {
@@ -175,7 +178,7 @@ public final class ModelTable {
         ModelCopy copy = new ModelCopy(
                 model.spec.getModel(),
                 deviceIds,
-                workers.runsProcesses(machine),
+                workers.getCapabilities().runsProcesses(machine),
                 memoryMib,
                 false,
                 context.getNowNanos() + model.estimateLoadNanos());
@@ -190,7 +193,7 @@ public final class ModelTable {
     }
 
     private long estimateLoadNanos(int machine, TaskSpec spec, Predicate<ModelCopy> isSuitable) {
-        if (!workers.keepsModel(machine, spec.getModel())) {
+        if (!workers.getCapabilities().keepsModel(machine, spec.getModel())) {
             return 0;
         }
         long loadNanos = Long.MAX_VALUE;
@@ -209,7 +212,7 @@ public final class ModelTable {
 
     /** Returns how many more tasks the limit of a model's server and the slots of its devices allow. */
     private long countServerRoom(int machine, String model, List<String> deviceIds, int slotCount) {
-        ModelServerLimits server = workers.findModelServer(machine, model);
+        ModelServerLimits server = workers.getCapabilities().findModelServer(machine, model);
         if (server == null) {
             return Integer.MAX_VALUE;
         }

@@ -102,7 +102,7 @@ final class Components {
         workers = new WorkerLeases(context, quorum, holder);
         models = new ModelTable(context, workers);
         cachePlanner = new CachePlanner(context, workers, models);
-        prober = new Prober(context, peers, workers::describeModels, models.getDemand());
+        prober = new Prober(context, peers, workers.getCapabilities()::describeModels, models.getDemand());
         claims = new ClaimTable(context);
         quarantines = new Quarantines(context, eventWriter);
         MachineSelector selector = new MachineSelector(context, workers, models);

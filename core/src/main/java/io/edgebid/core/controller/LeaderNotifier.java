@@ -67,7 +67,8 @@ final class LeaderNotifier {
                     notice.toBuilder().addAllPeers(components.peers.summarize()).build();
         }
         // A voter that shuts down waits for a notice that it is not needed.
-        boolean anyLeaving = notice.getWorkerStopping() || components.workers.isAnyLeaving();
+        boolean anyLeaving =
+                notice.getWorkerStopping() || components.workers.getShutdowns().isAnyLeaving();
         for (Integer node : nodes) {
             if (summaryDue || anyLeaving || !components.workers.isReporting(node)) {
                 context.sendToNode(
@@ -78,9 +79,13 @@ final class LeaderNotifier {
 
     /** Returns whether a node that shuts down still needs the voters, for the tasks that must stop or for their origins. */
     private boolean isQuorumNeeded() {
-        boolean stopping = components.workers.isAnyStopping()
-                || !components.workers.listExecutionsEndingWithQuorum().isEmpty();
-        if (stopping || !components.workers.isAnyLeaving()) {
+        boolean stopping = components.workers.getShutdowns().isAnyStopping()
+                || !components
+                        .workers
+                        .getShutdowns()
+                        .listExecutionsEndingWithQuorum()
+                        .isEmpty();
+        if (stopping || !components.workers.getShutdowns().isAnyLeaving()) {
             handoverStartNanos = context.getNowNanos();
             return stopping;
         }

@@ -267,7 +267,7 @@ final class RequestHandler {
 
     private SubmitTask applySiteSettings(SubmitTask submission) {
         TaskSpec.Builder spec = submission.getSpec().toBuilder().clearOriginLeaseRequired();
-        if (components.workers.runsProcesses()) {
+        if (components.workers.getCapabilities().runsProcesses()) {
             spec.setProcessRequired(true);
         }
         if (context.getSite().requiresOriginLease(submission.getSpec())) {

@@ -11,16 +11,12 @@ import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.peer.Peer;
-import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.BlobReport;
 import io.edgebid.core.proto.CommitteeStatus;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.PlacementPhase;
-import io.edgebid.core.proto.PlacementStatus;
-import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SiteView;
@@ -41,12 +37,10 @@ public final class SiteController {
     /** The same for the only worker that has not reported, which is probably the failed leader's. */
     private static final long LAST_REPORT_DELAY = Timing.fromMillis(2);
 
-    /** More than one task needs in a transaction. */
-    private static final int MAX_ATOMIC_MESSAGE_COUNT = 8;
-
     private final LeaderContext context;
     private final Quorum quorum;
     private final Components components;
+    private final MessageDispatcher dispatcher;
     private final SiteViews views;
     private final RequestHandler requestHandler;
     private final LeaderNotifier notifier;
@@ -83,6 +77,7 @@ public final class SiteController {
                 inherited.getPeerWaitEnded() || inherited.getReady(),
                 unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
+        this.dispatcher = new MessageDispatcher(context, components);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
@@ -111,7 +106,7 @@ public final class SiteController {
         }
         components.models.handleReport(node, report);
         components.checkpoints.handleWorkerReport(node, report);
-        endTransaction();
+        dispatcher.endTransaction();
         if (!started && components.workers.countUnreportedNodes() <= 1) {
             context.schedule(LAST_REPORT_DELAY, this::start);
         }
@@ -126,7 +121,7 @@ public final class SiteController {
     public void handleCommitteeStatus(int node, CommitteeStatus status, long nowNanos) {
         advanceTime(nowNanos);
         components.workers.getCommittees().handleStatus(node, status);
-        endTransaction();
+        dispatcher.endTransaction();
     }
 
     /** Returns whether a reply of the site is overdue, and not because it still follows a term that this site has lost. */
@@ -186,7 +181,7 @@ public final class SiteController {
                 timer != null;
                 timer = context.getTimers().pollDue(nowNanos)) {
             timer.run();
-            endTransaction();
+            dispatcher.endTransaction();
         }
     }
 
@@ -197,14 +192,14 @@ public final class SiteController {
         if (started) {
             inbox.takeBatch(components.requests.getAdmission().isBacklogged(), entry -> {
                 executeRequest(entry);
-                endTransaction();
+                dispatcher.endTransaction();
             });
         }
         components.bidder.reviseBids();
         do {
-            components.manager.advanceNegotiations(this::endTransaction);
-        } while (components.reclaimer.advance(this::endTransaction)
-                || components.requests.getAdmission().admitWaiting(this::endTransaction));
+            components.manager.advanceNegotiations(dispatcher::endTransaction);
+        } while (components.reclaimer.advance(dispatcher::endTransaction)
+                || components.requests.getAdmission().admitWaiting(dispatcher::endTransaction));
         components.eventQueries.reviewWaitingQueries();
     }
 
@@ -269,7 +264,7 @@ public final class SiteController {
         components.quarantines.start();
         components.supervisor.start();
         components.prober.start();
-        endTransaction();
+        dispatcher.endTransaction();
         deferredInputs.forEach(this::runWhenWorkersKnown);
         deferredInputs.clear();
         context.schedule(0, this::tick);
@@ -284,8 +279,8 @@ public final class SiteController {
             reconciler.tick(components.grantor, components.origin);
         }
         components.supervisor.tick();
-        endTransaction();
-        components.blobs.tick(this::endTransaction);
+        dispatcher.endTransaction();
+        components.blobs.tick(dispatcher::endTransaction);
         components.fallbacks.tick();
         components.statusRelay.tick();
         components.grantor.tick(components.origin);
@@ -293,16 +288,16 @@ public final class SiteController {
                 .grantor
                 .takeHostsToAudit()
                 .forEach(host -> components.origin.auditHost(host, LeaseRequest.getDefaultInstance()));
-        endTransaction();
-        components.origin.getDriver().tick(this::endTransaction);
+        dispatcher.endTransaction();
+        components.origin.getDriver().tick(dispatcher::endTransaction);
         if (!context.isReconciling()) {
-            components.planner.tick(this::endTransaction);
+            components.planner.tick(dispatcher::endTransaction);
         }
         components.evictions.tick();
-        components.evacuator.tick(this::endTransaction);
-        components.drainer.tick(this::endTransaction);
-        components.shedder.tick(this::endTransaction);
-        components.returns.tick(this::endTransaction);
+        components.evacuator.tick(dispatcher::endTransaction);
+        components.drainer.tick(dispatcher::endTransaction);
+        components.shedder.tick(dispatcher::endTransaction);
+        components.returns.tick(dispatcher::endTransaction);
         components.claims.expireClaims();
         components.prober.tick();
         components.cachePlanner.tick();
@@ -339,101 +334,19 @@ public final class SiteController {
         boolean stale = !components.router.isCurrent(components.peers.getPeer(site), envelope);
         for (SiteMessage message : envelope.getMessagesList()) {
             if (reconciler == null || reconciler.filterMessage(site, message, stale)) {
-                dispatch(site, message, stale);
+                dispatcher.dispatch(site, message, stale);
             }
-            endTransaction();
+            dispatcher.endTransaction();
         }
-    }
-
-    /** {@code stale} means that the message is old, or that a later one of the site has already arrived. */
-    private void dispatch(String site, SiteMessage message, boolean stale) {
-        switch (message.getBodyCase()) {
-            case ANNOUNCEMENT -> {
-                Announcement announcement = message.getAnnouncement();
-                if (!components.host.reportIfCompleted(
-                        site, announcement.getSpec().getId())) {
-                    components.bidder.handleAnnouncement(site, announcement);
-                }
-            }
-            case BID -> components.manager.handleBid(site, message.getBid());
-            case DECLINE -> components.moves.handleDecline(site, message.getDecline());
-            case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
-            case PREPARE -> components.checkpoints.handlePrepare(site, message.getPrepare());
-            case CHECKPOINT_REQUEST -> components.host.handleCheckpointRequest(site, message.getCheckpointRequest());
-            case CONFIRM -> components.checkpoints.handleConfirm(site, message.getConfirm());
-            case SUSPEND -> components.host.handleSuspend(site, message.getSuspend());
-            case RELEASE -> {
-                Release release = message.getRelease();
-                components.host.handleRelease(site, release);
-                components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
-            }
-            case STATUS -> handleStatus(site, message.getStatus(), stale);
-            case EVICTION -> components.planner.handleEviction(site, message.getEviction());
-            case MOVE_NOTICE -> components.evictions.handleNotice(site, message.getMoveNotice());
-            case EVICTION_REFUSAL -> {
-                components.evictions.handleRefusal(site, message.getEvictionRefusal());
-                components.supervisor.handleEvictionRefusal(
-                        site, message.getEvictionRefusal().getAttempt());
-            }
-            case PROBE -> components.prober.handleProbe(site, message.getProbe());
-            case PROBE_REPLY ->
-                components.prober.handleProbeReply(components.peers.getPeer(site), message.getProbeReply());
-            case LEASE_REQUEST -> handleLeaseRequest(site, message.getLeaseRequest(), stale);
-            case LEASE_GRANT -> components.supervisor.handleLeaseGrant(site, message.getLeaseGrant());
-            case WITNESS_REQUEST -> components.witness.handleWitnessRequest(site, message.getWitnessRequest());
-            case WITNESS_REPLY -> components.grantor.handleWitnessReply(site, message.getWitnessReply());
-            case RELAYED_RELEASE -> components.releaseRelay.handleMessage(site, message.getRelayedRelease());
-            case RELAYED_STATUS -> components.statusRelay.handleMessage(site, message.getRelayedStatus());
-            case CLAIMS -> components.claimHandler.handleClaims(site, message.getClaims());
-            case CLAIM_QUOTES -> components.claimSender.handleQuotes(site, message.getClaimQuotes());
-            case FAILURE_REPORT -> components.quarantines.handleReport(message.getFailureReport());
-            case DRAIN -> components.departures.handleMessage(site, message.getDrain());
-            case BODY_NOT_SET -> {}
-        }
-    }
-
-    private void handleStatus(String site, PlacementStatus status, boolean stale) {
-        if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_GONE) {
-            components.manager.handleHoldGone(site, status.getAttempt());
-        }
-        components.checkpoints.handleStatus(site, status, stale);
-    }
-
-    private void handleLeaseRequest(String host, LeaseRequest request, boolean stale) {
-        if (!context.isLocal(request.getLease().getOrigin())) {
-            components.witness.handleLeaseRequest(components.peers.getPeer(host), request);
-            return;
-        }
-        components.grantor.handleLeaseRequest(host, request);
-        for (PlacementStatus status : request.getStatusesList()) {
-            handleStatus(host, status, stale);
-            endTransaction();
-        }
-        components.origin.auditHost(host, request);
     }
 
     private void runWhenWorkersKnown(Runnable input) {
 
         if (started) {
             input.run();
-            endTransaction();
+            dispatcher.endTransaction();
         } else {
             deferredInputs.add(input);
         }
-    }
-
-    /**
-     * Delivers the messages that this site sent to itself, so that they commit with their cause. Those of an input that
-     * concerns many tasks may not fit in one entry. A failover can then lose the later ones, as it can between sites.
-     */
-    private void endTransaction() {
-        int messageCount = 0;
-        for (SiteMessage message = context.pollLocalMessage(); message != null; message = context.pollLocalMessage()) {
-            dispatch(context.getSiteId(), message, /* stale= */ false);
-            if (++messageCount >= MAX_ATOMIC_MESSAGE_COUNT) {
-                context.endTransaction();
-            }
-        }
-        context.endTransaction();
     }
 }

@@ -105,7 +105,7 @@ public final class DeviceSelector {
 
     /** Returns whether the task would be the first of its model's server on the devices that it would get. */
     boolean startsServer(int machine, TaskSpec spec) {
-        if (workers.findModelServer(machine, spec) == null) {
+        if (workers.getCapabilities().findModelServer(machine, spec) == null) {
             return false;
         }
         Candidate candidate = createCandidate(machine, spec);
@@ -144,8 +144,12 @@ public final class DeviceSelector {
     private DeclineReason explainDecline(int machine, TaskSpec spec) {
         Resources uncommitted = capacity.getUncommittedOnMachine(machine);
         DeviceUsage usage = capacity.getCommittedDeviceUsage(machine);
-        Candidate candidate =
-                new Candidate(machine, spec, usage, uncommitted.memoryMib(), workers.findModelServer(machine, spec));
+        Candidate candidate = new Candidate(
+                machine,
+                spec,
+                usage,
+                uncommitted.memoryMib(),
+                workers.getCapabilities().findModelServer(machine, spec));
         List<List<String>> choices = usage.listChoices(spec.getAcceleratorSlots(), _ -> true);
         if (choices.isEmpty() || uncommitted.acceleratorSlots() < spec.getAcceleratorSlots()) {
             return DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS;
@@ -160,7 +164,7 @@ public final class DeviceSelector {
 
     private boolean isConstrained(int machine, TaskSpec spec) {
         return context.getSite().machines().get(machine).devices() != null
-                || workers.findModelServer(machine, spec) != null;
+                || workers.getCapabilities().findModelServer(machine, spec) != null;
     }
 
     private Candidate createCandidate(int machine, TaskSpec spec) {
@@ -169,7 +173,7 @@ public final class DeviceSelector {
                 spec,
                 capacity.getDeviceUsage(machine),
                 capacity.getFreeOnMachine(machine).memoryMib(),
-                workers.findModelServer(machine, spec));
+                workers.getCapabilities().findModelServer(machine, spec));
     }
 
     private Candidate createCandidateWithout(Reservation stored) {
@@ -181,7 +185,11 @@ public final class DeviceSelector {
                 + stored.getSpec().getMemoryMib()
                 + (usage.getWeightsMib() - others.getWeightsMib());
         return new Candidate(
-                machine, stored.getSpec(), others, freeMemoryMib, workers.findModelServer(machine, stored.getSpec()));
+                machine,
+                stored.getSpec(),
+                others,
+                freeMemoryMib,
+                workers.getCapabilities().findModelServer(machine, stored.getSpec()));
     }
 
     /** One task, and what one machine has free for it. */

@@ -48,7 +48,7 @@ public final class MachineSelector {
     public Admission selectMachine(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
-        boolean keepsLease = !workers.isLeaseLossImminent(origin);
+        boolean keepsLease = !workers.getShutdowns().isLeaseLossImminent(origin);
         IntPredicate fits = machine -> keepsLease
                 && isEligible.test(machine)
                 && workers.canStart(machine, spec)
@@ -116,7 +116,8 @@ public final class MachineSelector {
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if (workers.isAvailable(machine) && !capacity.isDraining(machine) && !isAtTaskLimit(machine)) {
                 Resources room = capacity.getFreeOnMachine(machine).minus(claimed.getOnMachine(machine));
-                report.addFreeSlots(Math.clamp(room.acceleratorSlots(), 0, workers.getMaxSlotsPerExecution(machine)));
+                report.addFreeSlots(Math.clamp(
+                        room.acceleratorSlots(), 0, workers.getCapabilities().getMaxSlotsPerExecution(machine)));
                 report.addFreeMemoryMib((int) Math.max(0, room.memoryMib()));
                 if (hasDevices) {
                     report.addMaxTaskSlots(
@@ -129,7 +130,7 @@ public final class MachineSelector {
 
     /** A server takes a port too, which its node counts only once it has a task. */
     private boolean hasPorts(int machine, TaskSpec spec) {
-        int spareCount = workers.countSpareExecutions(machine);
+        int spareCount = workers.getCapabilities().countSpareExecutions(machine);
         return spareCount > 1 || (spareCount == 1 && !devices.startsServer(machine, spec));
     }
 
@@ -180,7 +181,7 @@ public final class MachineSelector {
     }
 
     private boolean isAtTaskLimit(int machine) {
-        return capacity.isAtTaskLimit(machine) || workers.isAtExecutionLimit(machine);
+        return capacity.isAtTaskLimit(machine) || workers.getCapabilities().isAtExecutionLimit(machine);
     }
 
     private boolean hasHealthyRoom(int machine, TaskSpec spec) {

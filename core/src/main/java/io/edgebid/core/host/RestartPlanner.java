@@ -77,7 +77,8 @@ final class RestartPlanner {
                 // Its lease lasts until its slowest task has stopped.
                 || workers.isLeaving(reservation.getMachine())
                 // The site's own tasks wait here instead, since they may get no lease elsewhere while it is down.
-                || (!context.isLocal(reservation.getOrigin()) && workers.isLeaseLossImminent(reservation.getOrigin()))
+                || (!context.isLocal(reservation.getOrigin())
+                        && workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin()))
                 || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
             reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
         } else if (workers.isAvailable(reservation.getMachine())
@@ -100,8 +101,8 @@ final class RestartPlanner {
 
     /** Returns whether a new execution fits on the task's machine, and if so sets its devices there. */
     boolean reassignOnMachine(Reservation.Builder reservation) {
-        return workers.supportsTask(reservation.getMachine(), reservation.getSpec())
-                && workers.hasRoomToStart(reservation)
+        return workers.getCapabilities().supportsTask(reservation.getMachine(), reservation.getSpec())
+                && workers.getCapabilities().hasRoomToStart(reservation)
                 && (!workers.isAvailable(reservation.getMachine())
                         || selector.getDevices().reassignDevices(reservation));
     }
@@ -128,7 +129,7 @@ final class RestartPlanner {
         TaskSpec spec = reservation.getSpec();
         ResourcesByMachine claimed = claims.sumClaims(
                 spec.getPriority(), drained ? MoveCause.MOVE_CAUSE_DRAIN : MoveCause.MOVE_CAUSE_RECOVERY);
-        boolean keepsLease = !workers.isShutdownEndingLeases(reservation.getOrigin());
+        boolean keepsLease = !workers.getShutdowns().isShutdownEndingLeases(reservation.getOrigin());
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()

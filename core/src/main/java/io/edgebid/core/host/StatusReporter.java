@@ -169,7 +169,7 @@ final class StatusReporter {
                 && executions.mayServe(reservation)
                 && !executions.isSuspending(reservation)
                 && !workers.isShuttingDown(reservation.getMachine())
-                && !workers.isLeaseLossImminent(reservation.getOrigin()));
+                && !workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin()));
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             status.setEpochObsolete(RestartPlanner.hasObsoleteEpoch(context, reservation));
         }
@@ -210,7 +210,7 @@ final class StatusReporter {
         if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
             return NotReadyReasons.MOVING;
         }
-        if (workers.isLeaseLossImminent(reservation.getOrigin())) {
+        if (workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin())) {
             return "a shutdown is ending the quorum of site %s".formatted(context.getSiteId());
         }
         if (started || executions.isInherited(reservation)) {

@@ -23,9 +23,6 @@ public final class GroupEpochs {
      */
     private static final int MILLIS_PER_TICK = 10;
 
-    /** The tick count of May 2021, before any release. A recovery every second would take two years to reach it. */
-    private static final long MIN_WALL_CLOCK_TERM = 1L << 32;
-
     private GroupEpochs() {}
 
     /** Returns 0 for a site that has never lost entries. */

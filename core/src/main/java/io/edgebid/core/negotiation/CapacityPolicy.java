@@ -145,7 +145,8 @@ public final class CapacityPolicy {
                 && Objects.equals(context.getSite().policy().findOriginFraction(origin), 0.0)) {
             return DeclineReason.DECLINE_REASON_HOSTING_LIMIT;
         }
-        if (!workers.supportsModel(spec) || (terms.hasMachine() && lacksModel(terms.getMachine(), spec))) {
+        if (!workers.getCapabilities().supportsModel(spec)
+                || (terms.hasMachine() && lacksModel(terms.getMachine(), spec))) {
             return DeclineReason.DECLINE_REASON_MODEL;
         }
         if (capacity.getDrainState().getSite() || (terms.hasMachine() && capacity.isDraining(terms.getMachine()))) {
@@ -182,7 +183,9 @@ public final class CapacityPolicy {
     }
 
     private boolean lacksModel(int machine, TaskSpec spec) {
-        return machine >= 0 && machine < context.getSite().machines().size() && !workers.supportsModel(machine, spec);
+        return machine >= 0
+                && machine < context.getSite().machines().size()
+                && !workers.getCapabilities().supportsModel(machine, spec);
     }
 
     private boolean isAtTaskLimit(String origin) {

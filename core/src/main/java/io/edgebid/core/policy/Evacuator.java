@@ -36,7 +36,7 @@ public final class Evacuator {
 
     /** Runs {@code afterEach} after each move that it starts. */
     public void tick(Runnable afterEach) {
-        List<Integer> nodes = workers.listEvacuatingNodes();
+        List<Integer> nodes = workers.getShutdowns().listEvacuatingNodes();
         if (!evacuatingNodes.containsAll(nodes)) {
             // The refusals of an earlier drain say nothing about this moment.
             evictions.clearFailures(MoveCause.MOVE_CAUSE_DRAIN);
@@ -44,7 +44,7 @@ public final class Evacuator {
         evacuatingNodes = nodes;
         for (int node : nodes) {
             // A whole site stops at once, so that its shutdown is quick.
-            if (!workers.isAnyRemaining() || !moveTasks(node, afterEach)) {
+            if (!workers.getShutdowns().isAnyRemaining() || !moveTasks(node, afterEach)) {
                 workers.endEvacuation(node);
             }
         }

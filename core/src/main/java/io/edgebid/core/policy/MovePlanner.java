@@ -124,7 +124,7 @@ public final class MovePlanner {
         if (context.isLocal(host) && isShutdownEndingEveryLease(task)) {
             // A final refusal ends the node's evacuation.
             refuse.accept(
-                    workers.hasShutdownLongBeenEndingLeases(host)
+                    workers.getShutdowns().hasShutdownLongBeenEndingLeases(host)
                             ? RefusalReason.REFUSAL_REASON_NO_CAPACITY
                             : RefusalReason.REFUSAL_REASON_TASK_BUSY);
             return;
@@ -154,7 +154,7 @@ public final class MovePlanner {
     private boolean isShutdownEndingEveryLease(TaskRecord task) {
         return (task.getSpec().getOriginLeaseRequired()
                         || context.getDirectory().getSites().size() <= 2)
-                && workers.isShutdownEndingLeases(context.getSiteId());
+                && workers.getShutdowns().isShutdownEndingLeases(context.getSiteId());
     }
 
     private static boolean isUpdating(TaskRecord task) {

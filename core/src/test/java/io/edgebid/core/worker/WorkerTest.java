@@ -302,7 +302,6 @@ class WorkerTest {
         assertThat(status.getCheckpoint().getState()).isEqualTo(execution.state);
     }
 
-
     @Test
     void startWaitsForItsBlob() {
         worker.handleCommand(

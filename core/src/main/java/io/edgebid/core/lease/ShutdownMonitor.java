@@ -1,0 +1,131 @@
+package io.edgebid.core.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Reservation;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** Which nodes have got SIGTERM, and whose leases their exit would end. */
+public final class ShutdownMonitor {
+    private final LeaderContext context;
+    private final Quorum quorum;
+    private final WorkerLeases workers;
+    private final Map<Integer, WorkerSession> sessionsByNode;
+    /** The latest tick at which no shutdown was ending the quorum. */
+    private long quorumStayingNanos = Timing.NEVER;
+
+    /** The same for the quorum and the fallback leases together. */
+    private long leasesStayingNanos = Timing.NEVER;
+
+    private boolean voterExiting;
+
+    ShutdownMonitor(
+            LeaderContext context, Quorum quorum, WorkerLeases workers, Map<Integer, WorkerSession> sessionsByNode) {
+        this.context = context;
+        this.quorum = quorum;
+        this.workers = workers;
+        this.sessionsByNode = sessionsByNode;
+    }
+
+    void tick() {
+        if (!isShutdownEndingQuorum()) {
+            quorumStayingNanos = context.getNowNanos();
+        }
+        if (!isShutdownEndingAllLeases()) {
+            leasesStayingNanos = context.getNowNanos();
+        }
+        voterExiting = isAnyLeaving()
+                && listEvacuatingNodes().isEmpty()
+                && quorum.getVoters().stream()
+                        .anyMatch(node -> workers.isReporting(node)
+                                && requireNonNull(sessionsByNode.get(node)).isLeaving());
+    }
+
+    /** Lists the nodes that keep running their tasks until this leader has moved them. */
+    public List<Integer> listEvacuatingNodes() {
+        return sessionsByNode.values().stream()
+                .filter(WorkerSession::awaitsEvacuation)
+                .map(session -> session.node)
+                .toList();
+    }
+
+    /** Returns whether the site has a live node that has not got SIGTERM. */
+    public boolean isAnyRemaining() {
+        return sessionsByNode.values().stream()
+                .anyMatch(session -> !session.isLeaving() && !workers.isAbsent(session.machines.getFirst()));
+    }
+
+    /** Returns whether a worker is shutting down, and has not yet handed over its tasks. */
+    public boolean isAnyStopping() {
+        return sessionsByNode.values().stream().anyMatch(session -> session.isLeaving() && session.registered);
+    }
+
+    /** Returns whether a node has got SIGTERM and has not exited. */
+    public boolean isAnyLeaving() {
+        return sessionsByNode.values().stream()
+                .anyMatch(session -> session.isLeaving() && workers.isReporting(session.node));
+    }
+
+    /** Returns whether the nodes that shut down leave neither a quorum nor fallback leases, so that every task is killed. */
+    boolean isShutdownEndingAllLeases() {
+        return isShutdownEndingQuorum()
+                && countStayingNodes(sessionsByNode.keySet())
+                        < workers.getCommittees().getGrantingCountAfterShutdown();
+    }
+
+    /** Returns whether the nodes that shut down leave no quorum, so that every guest is killed. */
+    private boolean isShutdownEndingQuorum() {
+        List<Integer> voters = quorum.getVoters();
+        return countStayingNodes(voters) <= voters.size() / 2 && isAnyLeaving();
+    }
+
+    /** Returns whether the tasks of {@code origin} must stop on every machine, since voters are about to exit and end their leases. */
+    public boolean isLeaseLossImminent(String origin) {
+        return voterExiting && hasShutdownLongBeenEndingLeases(origin);
+    }
+
+    /** A late heartbeat, or a new leader's lack of reports, makes {@link #isShutdownEndingLeases} true for a moment. */
+    public boolean hasShutdownLongBeenEndingLeases(String origin) {
+        return context.getObservedAge(context.isLocal(origin) ? leasesStayingNanos : quorumStayingNanos)
+                        > WorkerLeases.REPORT_TIMEOUT
+                && isShutdownEndingLeases(origin);
+    }
+
+    /** Lists the executions of the remaining nodes that the exit of those that shut down would kill. */
+    public List<Reservation> listExecutionsEndingWithQuorum() {
+        return isShutdownEndingQuorum()
+                ? context.getLedger()
+                        .getReservations()
+                        .streamHosted(machine ->
+                                machine < context.getSite().machines().size()
+                                        && !workers.isLeaving(machine)
+                                        && !workers.isDead(machine))
+                        .filter(reservation ->
+                                reservation.getExecutionId() != 0 && isShutdownEndingLeases(reservation.getOrigin()))
+                        .toList()
+                : List.of();
+    }
+
+    /** Fallback leases cover only the site's own tasks. */
+    public boolean isShutdownEndingLeases(String origin) {
+        return context.isLocal(origin) ? isShutdownEndingAllLeases() : isShutdownEndingQuorum();
+    }
+
+    private int countStayingNodes(Collection<Integer> nodes) {
+        int stayingCount = 0;
+        for (int node : nodes) {
+            stayingCount += isStaying(node) ? 1 : 0;
+        }
+        return stayingCount;
+    }
+
+    private boolean isStaying(int node) {
+        WorkerSession session = sessionsByNode.get(node);
+        return session != null && !session.isLeaving() && !session.disconnected && workers.isReporting(node);
+    }
+}
