@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a model's command, for one task or as a server, in a PID namespace inside the watchdog's. A thread of its own
@@ -34,8 +35,8 @@ final class CommandProcess {
     /** Completes with true when the sandbox may run the command, or with false if a kill came first. */
     private final CompletableFuture<Boolean> launchDecision = new CompletableFuture<>();
 
-    /** Begins with the outermost, and ends with the first process of the sandbox. Set before the launch is decided. */
-    private volatile List<ProcessHandle> wrappers = List.of();
+    /** The first process of the sandbox, whose death kills all others. Set before the launch is decided. */
+    private volatile @Nullable ProcessDescriptor initDescriptor;
 
     private volatile boolean stopTimedOut;
     /** A process that has had no SIGTERM yet may take the end of its input for the end of its task. */
@@ -101,7 +102,10 @@ final class CommandProcess {
     /** When this returns, the command has been sent SIGKILL or will never run. Its own thread may wake too late for that. */
     void kill() {
         launchDecision.complete(false);
-        wrappers.forEach(ProcessHandle::destroyForcibly);
+        ProcessDescriptor init = initDescriptor;
+        if (init != null) {
+            init.kill();
+        }
         killRequest.complete(true);
         stop();
     }
@@ -117,7 +121,9 @@ final class CommandProcess {
             String lastLine = stopRequest.isDone() ? "" : output.getLastLine();
             return health.getFailure().getNow(context.monitor().describeExit(status))
                     + (lastLine.isEmpty() ? "" : "; its last line: " + lastLine);
-        } catch (IOException e) {
+        } catch (IOException | OutOfMemoryError e) {
+            // The latter if the host has no thread left.
+            kill();
             listener.onKilled();
             return "the command could not start: " + e.getMessage();
         } catch (InterruptedException e) {
@@ -132,6 +138,17 @@ final class CommandProcess {
             throw new IOException("it was killed before its launch");
         }
         Process wrapper = startProcess(creatorPid);
+        try {
+            return superviseSandbox(wrapper, listener, creatorPid);
+        } catch (IOException | OutOfMemoryError e) {
+            // A sandbox that has not been released exits at the end of its input.
+            wrapper.destroyForcibly();
+            throw e;
+        }
+    }
+
+    private int superviseSandbox(Process wrapper, Listener listener, long creatorPid)
+            throws IOException, InterruptedException {
         Thread errorReader = startThread(() -> output.readLines(wrapper.getErrorStream(), null));
         Thread reportReader = startThread(() -> output.readLines(wrapper.getInputStream(), report -> {
             health.recordReport();
@@ -152,21 +169,17 @@ final class CommandProcess {
             }
         }
         if (init.isPresent()) {
-            CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
-            health.setInit(init.get());
-            wrappers = List.of(wrapper.toHandle(), parent.orElseThrow(), init.get());
-            // Only from here on can the command be killed at once.
-            Thread writer =
-                    launchDecision.complete(true) ? startThread(() -> writeInput(wrapper, listener, creatorPid)) : null;
-            if (writer != null) {
-                monitorCommand(exit);
-            }
-            listener.onStopping();
-            try (PollBackoff backoff = new PollBackoff()) {
-                stopCommand(exit, listener, backoff);
-            }
-            if (writer != null) {
-                writer.interrupt();
+            try (ProcessDescriptor descriptor = new ProcessDescriptor(init.get())) {
+                health.setInit(init.get());
+                initDescriptor = descriptor;
+                try {
+                    runUntilStopped(wrapper, listener, creatorPid);
+                } finally {
+                    descriptor.kill();
+                    listener.onKilled();
+                    // The first process of a PID namespace outlives all others.
+                    descriptor.waitForExit();
+                }
             }
         }
         listener.onKilled();
@@ -203,19 +216,21 @@ final class CommandProcess {
         }
     }
 
-    private void stopCommand(CompletableFuture<ProcessHandle> exit, Listener listener, PollBackoff backoff)
-            throws InterruptedException {
-        ProcessHandle init = wrappers.getLast();
+    private void runUntilStopped(Process wrapper, Listener listener, long creatorPid) {
+        if (!launchDecision.complete(true)) {
+            return;
+        }
+        CompletableFuture<ProcessHandle> exit = wrapper.toHandle().onExit();
+        Thread writer = startThread(() -> writeInput(wrapper, listener, creatorPid));
+        monitorCommand(exit);
+        listener.onStopping();
         if (!exit.isDone() && !killRequest.isDone()) {
-            stopTimedOut = !new GracefulStop(init, CompletableFuture.anyOf(exit, killRequest), clock)
-                    .stopWithin(context.stopTimeoutMs(), backoff, () -> stopEndsInput = true);
+            try (PollBackoff backoff = new PollBackoff()) {
+                stopTimedOut = !new GracefulStop(health.getInit(), CompletableFuture.anyOf(exit, killRequest), clock)
+                        .stopWithin(context.stopTimeoutMs(), backoff, () -> stopEndsInput = true);
+            }
         }
-        wrappers.forEach(ProcessHandle::destroyForcibly);
-        listener.onKilled();
-        // The first process of a PID namespace outlives all others.
-        while (init.isAlive()) {
-            TimeUnit.NANOSECONDS.sleep(backoff.computeIntervalNanos());
-        }
+        writer.interrupt();
     }
 
     private static void writeInput(Process wrapper, Listener listener, long creatorPid) {

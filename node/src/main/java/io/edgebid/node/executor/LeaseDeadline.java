@@ -22,7 +22,7 @@ final class LeaseDeadline {
     synchronized void setExpiry(long newExpiryNanos) {
         expiryNanos = newExpiryNanos;
         if (!removed) {
-            context.watchdog().setDeadline(this, expiryNanos + context.bootOffsetNanos() - WATCHDOG_MARGIN);
+            context.watchdog().setDeadline(this, expiryNanos - WATCHDOG_MARGIN);
         }
     }
 
@@ -34,7 +34,7 @@ final class LeaseDeadline {
         return removed;
     }
 
-    /** The task must have stopped or never start, or its process must have been sent SIGKILL. */
+    /** The task must have stopped or never start, or the kernel must have accepted its SIGKILL. */
     synchronized void remove() {
         removed = true;
         context.watchdog().removeDeadline(this);

@@ -3,18 +3,13 @@ package io.edgebid.node.executor;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.platform.EventLoop;
 
-/**
- * What all of a node's task processes and model servers share.
- *
- * @param bootOffsetNanos the clock of {@link KillTimer#readBootNanos} minus that of {@code loop}
- */
+/** What all of a node's task processes and model servers share. */
 record ProcessContext(
         Watchdog watchdog,
         HealthMonitor monitor,
         TaskHost host,
         TaskFileSystem fileSystem,
         EventLoop loop,
-        long bootOffsetNanos,
         int stopTimeoutMs) {
     static Thread startThread(Runnable action) {
         return Thread.ofPlatform().daemon().name("task").start(action);

@@ -32,7 +32,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     private final TaskFileSystem fileSystem;
     private final ProcessResources resources;
-    private final Watchdog watchdog = new Watchdog();
+    private final Watchdog watchdog;
     private final HealthMonitor monitor;
     private final PendingReleases releases = new PendingReleases();
     private final ProcessContext context;
@@ -66,6 +66,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
             HealthMonitor monitor)
             throws IOException {
         this.monitor = monitor;
+        this.watchdog = new Watchdog(loop::nanoTime);
         config.checkPlaceholders();
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new IOException("process_executor needs Linux");
@@ -77,10 +78,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
         resources.updateForeignPorts(TcpPorts.readListening());
-        // Read in this order, a pause between the two readings only makes deadlines earlier.
-        long bootOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
-        this.context = new ProcessContext(
-                watchdog, monitor, host, fileSystem, loop, bootOffsetNanos, config.getStopTimeoutMs());
+        this.context = new ProcessContext(watchdog, monitor, host, fileSystem, loop, config.getStopTimeoutMs());
         this.servers = new ModelServers(context, models::get, resources, releases);
         HostRequirements requirements = new HostRequirements(Path.of("/"));
         try {

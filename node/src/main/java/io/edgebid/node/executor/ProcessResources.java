@@ -1,7 +1,7 @@
 package io.edgebid.node.executor;
 
 import io.edgebid.core.proto.Assignment;
-import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.config.DescriptorBudget;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.BitSet;
@@ -12,8 +12,7 @@ import java.util.function.Supplier;
 
 /** Gives each task process a port, and accelerator slots that no other process on its machine has. */
 final class ProcessResources {
-    private static final int MAX_PROCESS_COUNT = ProcessExecutorConfig.MAX_EXECUTION_COUNT;
-
+    private final int maxProcessCount = DescriptorBudget.readCurrent().getMaxProcessCount();
     private final int firstPort;
     private final int portCount;
     private final BitSet usedPorts = new BitSet();
@@ -37,7 +36,7 @@ final class ProcessResources {
 
     /** An idle server's port counts as free, since a task can take it. */
     int getMaxProcessCount(int busyServerCount) {
-        return Math.clamp(portCount - foreignPorts.cardinality() - busyServerCount, 0, MAX_PROCESS_COUNT);
+        return Math.clamp(portCount - foreignPorts.cardinality() - busyServerCount, 0, maxProcessCount);
     }
 
     void updateForeignPorts(BitSet listeningPorts) {
@@ -51,8 +50,8 @@ final class ProcessResources {
 
     /** If no port is free, {@code evictServer} returns that of a server which it has told to stop, if there is one. */
     Allocation allocate(Assignment assignment, Supplier<OptionalInt> evictServer) throws StartException {
-        if (usedPorts.cardinality() - serverCount >= MAX_PROCESS_COUNT) {
-            throw new StartException("a node runs at most " + MAX_PROCESS_COUNT + " processes");
+        if (usedPorts.cardinality() - serverCount >= maxProcessCount) {
+            throw new StartException("a node runs at most " + maxProcessCount + " processes");
         }
         List<Integer> slots = slotAllocator.allocate(assignment);
         OptionalInt port = findFreePort();

@@ -9,10 +9,13 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** System calls that neither the JDK nor bubblewrap offers. The mount command can map owners only from util-linux 2.39. */
 final class SystemCalls {
@@ -31,6 +34,24 @@ final class SystemCalls {
     private static final long CLONE_FS = 0x200;
     private static final long O_CLOEXEC = 0x80000;
     private static final long O_PATH = 0x200000;
+
+    /** Linking a call takes far longer than making it. */
+    private static final Map<String, MethodHandle> HANDLES_BY_SIGNATURE = new ConcurrentHashMap<>();
+
+    static final class ErrnoException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private final int errno;
+
+        ErrnoException(String call, int errno) {
+            super(call + " failed with errno " + errno);
+            this.errno = errno;
+        }
+
+        int getErrno() {
+            return errno;
+        }
+    }
 
     private SystemCalls() {}
 
@@ -81,11 +102,9 @@ final class SystemCalls {
     }
 
     /** Passes each argument that is not a number as a C string. */
-    @SuppressWarnings("restricted")
-    private static int callFunction(String name, Object... arguments) throws IOException {
-        Linker linker = Linker.nativeLinker();
-        MemoryLayout[] layouts =
-                Collections.nCopies(arguments.length, JAVA_LONG).toArray(MemoryLayout[]::new);
+    static int callFunction(String name, Object... arguments) throws IOException {
+        MethodHandle function = HANDLES_BY_SIGNATURE.computeIfAbsent(
+                name + "/" + arguments.length, _ -> linkFunction(name, arguments.length));
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
             List<Object> values = new ArrayList<>(List.of(errno));
@@ -97,18 +116,24 @@ final class SystemCalls {
             }
             int result;
             try {
-                result = (int) linker.downcallHandle(
-                                linker.defaultLookup().findOrThrow(name),
-                                FunctionDescriptor.of(JAVA_INT, layouts),
-                                Linker.Option.captureCallState("errno"))
-                        .invokeWithArguments(values);
+                result = (int) function.invokeWithArguments(values);
             } catch (Throwable e) {
                 throw new IllegalStateException("cannot call " + name, e);
             }
             if (result < 0) {
-                throw new IOException(name + List.of(arguments) + " failed with errno " + errno.get(JAVA_INT, 0));
+                throw new ErrnoException(name + List.of(arguments), errno.get(JAVA_INT, 0));
             }
             return result;
         }
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle linkFunction(String name, int argumentCount) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name),
+                FunctionDescriptor.of(
+                        JAVA_INT, Collections.nCopies(argumentCount, JAVA_LONG).toArray(MemoryLayout[]::new)),
+                Linker.Option.captureCallState("errno"));
     }
 }

@@ -4,10 +4,12 @@ import io.edgebid.core.model.Timing;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,17 +20,25 @@ final class Watchdog implements AutoCloseable {
     /** The timer is always set, so a paused watchdog process dies instead of blocking {@link #armTimer} indefinitely. */
     private static final long IDLE_TIMEOUT = Timing.WORKER_LEASE;
 
+    /** A longer time between two readings of the boot clock was a pause of this thread. */
+    private static final long MAX_CLOCK_READ_DURATION = Timing.fromMillis(2);
+
+    private final LongSupplier leaseClock;
     private final Map<LeaseDeadline, Long> deadlines = new ConcurrentHashMap<>();
     private final Thread renewer = Thread.ofPlatform().daemon().name("watchdog").unstarted(this::renewTimer);
     private @Nullable Process process;
     private volatile boolean closed;
+
+    Watchdog(LongSupplier leaseClock) {
+        this.leaseClock = leaseClock;
+    }
 
     void start() throws IOException {
         armTimer();
         renewer.start();
     }
 
-    /** Does not block. {@code deadlineNanos} is on the clock of {@link KillTimer#readBootNanos}. */
+    /** Does not block. {@code deadlineNanos} is on the clock of the leases. */
     void setDeadline(LeaseDeadline task, long deadlineNanos) {
         if (!Long.valueOf(deadlineNanos).equals(deadlines.put(task, deadlineNanos))) {
             LockSupport.unpark(renewer);
@@ -63,7 +73,8 @@ final class Watchdog implements AutoCloseable {
     private long sendDeadline(Process process) throws IOException {
         try {
             DataOutputStream requests = new DataOutputStream(process.getOutputStream());
-            requests.writeLong(deadlines.values().stream().reduce(KillTimer.readBootNanos() + IDLE_TIMEOUT, Math::min));
+            long deadlineNanos = deadlines.values().stream().reduce(leaseClock.getAsLong() + IDLE_TIMEOUT, Math::min);
+            requests.writeLong(deadlineNanos + measureBootOffsetNanos());
             requests.flush();
             return new DataInputStream(process.getInputStream()).readLong();
         } catch (IOException e) {
@@ -72,11 +83,22 @@ final class Watchdog implements AutoCloseable {
         }
     }
 
+    /** Returns the kernel timer's clock minus that of the leases. The result is at most 2 ms too low, and never too high. */
+    private long measureBootOffsetNanos() {
+        while (true) {
+            long bootNanos = KillTimer.readBootNanos();
+            long leaseNanos = leaseClock.getAsLong();
+            if (KillTimer.readBootNanos() - bootNanos <= MAX_CLOCK_READ_DURATION) {
+                return bootNanos - leaseNanos;
+            }
+        }
+    }
+
     boolean isClosed() {
         return closed;
     }
 
-    /** The next task gets a new watchdog process. */
+    /** The next task gets a new watchdog process. The signal can fail, but this also closes the input at whose end it exits. */
     synchronized void killTasks() {
         if (process != null) {
             process.destroyForcibly();
@@ -93,7 +115,7 @@ final class Watchdog implements AutoCloseable {
         while (!closed) {
             try {
                 armTimer();
-            } catch (IOException e) {
+            } catch (IOException | UncheckedIOException e) {
                 LOG.warn("cannot set the deadline of the task processes: {}", e.getMessage());
             }
             LockSupport.parkNanos(IDLE_TIMEOUT / 3);

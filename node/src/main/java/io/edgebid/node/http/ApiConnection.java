@@ -68,6 +68,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private @Nullable Future<?> requestTimer;
     private int headerCount;
+    private int requestByteCount;
     private boolean receivingRequest;
     /** The last response is queued, so further input is discarded. */
     private boolean closing;
@@ -203,6 +204,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (partial == null) {
             return;
         }
+        countRequestBytes(content.readableBytes());
         partial.request().appendContent(content);
         if (partial.request().isRejected()) {
             partialRequest = null;
@@ -238,7 +240,21 @@ final class ApiConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void addExchange(HttpRequest head, Consumer<Responder> handler) {
         closing = !HttpUtil.isKeepAlive(head);
-        responses.addExchange(head, handler);
+        if (responses.size() > 0) {
+            countRequestBytes(MAX_LINE_BYTES + MAX_HEADER_BYTES);
+        }
+        int byteCount = requestByteCount;
+        requestByteCount = 0;
+        responses.addExchange(head, responder -> {
+            server.getBuffers().countBytes(channel, -byteCount);
+            handler.accept(responder);
+        });
+    }
+
+    /** A request counts until its handler starts. */
+    private void countRequestBytes(int byteCount) {
+        requestByteCount += byteCount;
+        server.getBuffers().countBytes(channel, byteCount);
     }
 
     private void cancelRequestTimer() {

@@ -2,6 +2,7 @@ package io.edgebid.node.http;
 
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
+import io.edgebid.node.config.DescriptorBudget;
 import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.config.TokenFile.Role;
 import io.edgebid.node.runtime.NodeService;
@@ -36,7 +37,8 @@ public final class ApiServer extends ChannelInitializer<Channel> {
      * @param requestTimeout from a request's first byte to its last
      */
     record Limits(int maxConnectionCount, Duration requestTimeout, Duration idleTimeout) {
-        static final Limits DEFAULT = new Limits(16_384, Duration.ofSeconds(10), Duration.ofMinutes(5));
+        static final Limits DEFAULT = new Limits(
+                DescriptorBudget.readCurrent().getMaxConnectionCount(), Duration.ofSeconds(10), Duration.ofMinutes(5));
 
         Problem createTimeoutProblem() {
             return ProblemType.REQUEST_TIMEOUT.createProblem(
@@ -52,6 +54,7 @@ public final class ApiServer extends ChannelInitializer<Channel> {
     private final NodeService service;
     private final Limits limits;
     private final Router router;
+    private final BufferBudget buffers = new BufferBudget();
     private final StallDetector stalls = new StallDetector();
     private final HandshakePacer handshakePacer = new HandshakePacer();
     private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
@@ -132,6 +135,11 @@ public final class ApiServer extends ChannelInitializer<Channel> {
         if (connectionCount >= limits.maxConnectionCount() && !unauthenticatedChannels.isEmpty()) {
             var _ = unauthenticatedChannels.removeFirst().close();
         }
+        if (tlsHandlerFactory != null && connectionCount >= limits.maxConnectionCount()) {
+            // A response would need a handshake, during which the connection keeps its descriptor.
+            var _ = channel.close();
+            return;
+        }
         if (tlsHandlerFactory != null) {
             SslHandler tls = tlsHandlerFactory.apply(channel.alloc());
             tls.setHandshakeTimeoutMillis(limits.requestTimeout().toMillis());
@@ -157,12 +165,17 @@ public final class ApiServer extends ChannelInitializer<Channel> {
             tokenDigestsByChannel.remove(channel);
             unauthenticatedChannels.remove(channel);
             bufferingChannels.remove(channel);
+            buffers.removeChannel(channel);
         });
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls != null) {
             handshakePacer.paceHandshake(channel, tls.handshakeFuture()::isDone);
             limitBuffering(channel);
         }
+    }
+
+    BufferBudget getBuffers() {
+        return buffers;
     }
 
     /** Records that {@code channel} occupies memory, of which clients without a token get a bounded amount. */

@@ -261,6 +261,7 @@ final class Http2ApiConnection extends Http2EventAdapter {
 
     private void countBufferedBytes(int difference) {
         bufferedBytes += difference;
+        server.getBuffers().countBytes(channel, difference);
         if (difference > 0
                 && bufferedBytes > (authenticated ? MAX_BUFFERED_BYTES : MAX_UNAUTHENTICATED_BUFFERED_BYTES)) {
             var _ = channel.close();

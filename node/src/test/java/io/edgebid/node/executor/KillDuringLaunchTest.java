@@ -46,13 +46,12 @@ class KillDuringLaunchTest {
             }
         };
         try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
-                Watchdog watchdog = new Watchdog();
+                Watchdog watchdog = new Watchdog(loop::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of())) {
             watchdog.start();
             long namespacePid = watchdog.armTimer();
-            long bootOffsetNanos = KillTimer.readBootNanos() - loop.nanoTime();
             ProcessContext context = new ProcessContext(
-                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, bootOffsetNanos, 1000);
+                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, 1000);
             TaskLaunch launch = new TaskLaunch(
                     Assignment.getDefaultInstance(),
                     config.models().get("guest"),
@@ -99,11 +98,11 @@ class KillDuringLaunchTest {
             public void onKilled() {}
         };
         try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
-                Watchdog watchdog = new Watchdog();
+                Watchdog watchdog = new Watchdog(loop::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory))) {
             watchdog.start();
             ProcessContext context = new ProcessContext(
-                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, 0, 1000);
+                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, 1000);
             ProcessExecutorConfig.Model guest = config.models().get("guest");
             CommandProcess process = new CommandProcess(
                     context,

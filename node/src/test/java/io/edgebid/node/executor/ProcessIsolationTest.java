@@ -263,7 +263,7 @@ class ProcessIsolationTest {
                 ProcessExecutorConfig.class,
                 "config");
 
-        try (Watchdog watchdog = new Watchdog();
+        try (Watchdog watchdog = new Watchdog(System::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory.resolve("node")))) {
             watchdog.start();
             Process task = fileSystem.startProcess(

@@ -7,6 +7,9 @@ import io.edgebid.testing.Prerequisites;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -22,7 +25,7 @@ class WatchdogTest {
     @Test
     void survivesAStartThatTakesLongerThanALease() throws Exception {
         List<Long> earlierPids = listWatchdogPids(List.of());
-        try (Watchdog watchdog = new Watchdog()) {
+        try (Watchdog watchdog = new Watchdog(System::nanoTime)) {
             FutureTask<Long> creatorPid = new FutureTask<>(watchdog::armTimer);
             Thread.ofPlatform().start(creatorPid);
             while (listWatchdogPids(earlierPids).isEmpty() && !creatorPid.isDone()) {
@@ -35,6 +38,24 @@ class WatchdogTest {
             sendSignal("CONT", pid);
 
             assertThat(creatorPid.get()).isPositive();
+        }
+    }
+
+    @Test
+    void pauseWhileItReadsTheClocksDoesNotAdvanceTheDeadline() throws Exception {
+        AtomicInteger readCount = new AtomicInteger();
+        LongSupplier leaseClock = () -> {
+            // The first reading is for the idle timeout.
+            if (readCount.incrementAndGet() == 2) {
+                LockSupport.parkNanos(Timing.WORKER_LEASE / 2);
+            }
+            return System.nanoTime();
+        };
+        try (Watchdog watchdog = new Watchdog(leaseClock)) {
+            long creatorPid = watchdog.armTimer();
+            Thread.sleep(Duration.ofNanos(Timing.WORKER_LEASE / 10));
+
+            assertThat(watchdog.armTimer()).isEqualTo(creatorPid);
         }
     }
 

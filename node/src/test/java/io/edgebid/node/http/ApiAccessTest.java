@@ -41,6 +41,28 @@ class ApiAccessTest {
     }
 
     @Test
+    void boundsTheMemoryOfAllConnectionsTogether() {
+        server.getRouter().addRoute(HttpMethod.GET, "/unanswered", (_, _) -> {});
+        String body = "x".repeat(Router.MAX_BODY_BYTES);
+        String queuedRequests = ("POST /v1/tasks HTTP/1.1\r\nAuthorization: Bearer operator\r\nContent-Length: "
+                        + body.length() + "\r\n\r\n" + body)
+                .repeat(100);
+        EmbeddedChannel small = new EmbeddedChannel(server);
+        // Answered requests do not count.
+        for (int index = 0; index < 2; index++) {
+            assertThat(sendText(small, formatRequest("GET /livez", "operator"))).startsWith("HTTP/1.1 200");
+        }
+
+        List<EmbeddedChannel> large = Stream.generate(() -> new EmbeddedChannel(server))
+                .limit(BufferBudget.MAX_BYTES / queuedRequests.length() + 1)
+                .toList();
+        large.forEach(channel -> sendText(channel, formatRequest("GET /unanswered", "operator") + queuedRequests));
+
+        assertThat(large).anyMatch(EmbeddedChannel::isOpen).anyMatch(channel -> !channel.isOpen());
+        assertThat(sendText(small, formatRequest("GET /livez", "operator"))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
     void closesStreamsOfRemovedTokenAndKeepsOtherConnections() {
         AtomicBoolean streamClosed = new AtomicBoolean();
         server.getRouter()
