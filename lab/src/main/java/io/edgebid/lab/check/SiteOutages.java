@@ -19,6 +19,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.MachineFault;
 import io.edgebid.lab.scenario.WorkloadEvent.Pause;
 import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.Resume;
+import io.edgebid.lab.scenario.WorkloadEvent.SlowFault;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,7 +53,7 @@ final class SiteOutages {
             HistoryLine line = faults.get(index);
             if (line.event() instanceof MachineFault fault
                     && fault.site().equals(site.id())
-                    && !(fault instanceof Resume)) {
+                    && !(fault instanceof Resume || fault instanceof SlowFault)) {
                 for (int machine : listMachines(line, fault)) {
                     // A restart first kills the process if it is alive.
                     Outage outage = fault instanceof Restart
@@ -92,14 +93,19 @@ final class SiteOutages {
 
     /** A process is represented by its lowest machine, and the voters of a whole site by the initial ones. */
     private boolean isVoter(HistoryLine line, MachineFault fault, int machine) {
-        if (fault.machine().equals(MachineSelector.Role.ALL)) {
+        if (fault.rack() != null) {
+            return requireNonNullElse(line.appliedFault().voters(), List.of()).contains(machine);
+        }
+        if (fault.machine() == MachineSelector.Role.ALL) {
             return machine < Site.VOTER_COUNT;
         }
         return requireNonNullElse(line.appliedFault().wasVoter(), false) && machine == getProcess(line, fault, machine);
     }
 
     private int getProcess(HistoryLine line, MachineFault fault, int machine) {
-        return fault.machine().equals(MachineSelector.Role.ALL) ? machine : Collections.min(listMachines(line, fault));
+        return fault.rack() != null || fault.machine() == MachineSelector.Role.ALL
+                ? machine
+                : Collections.min(listMachines(line, fault));
     }
 
     private boolean isRepair(HistoryLine line, MachineFault fault, int machine) {

@@ -116,19 +116,21 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
      *
      * @param machines every machine of the processes that it hit
      * @param wasVoter whether any of those processes was a voter
+     * @param voters for a fault on a rack, the lowest machine of each of those processes that was a voter; else null
      * @param graceful true for a kill by SIGTERM, which only a random run has; else null
      */
     public record AppliedFault(
             @Nullable Long appliedUs,
             @Nullable List<Integer> machines,
             @Nullable Boolean wasVoter,
+            @Nullable List<Integer> voters,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Boolean graceful) {
         public static final AppliedFault NONE = new AppliedFault(null, null, null);
 
         public AppliedFault(@Nullable Long appliedUs, @Nullable List<Integer> machines, @Nullable Boolean wasVoter) {
-            this(appliedUs, machines, wasVoter, null);
+            this(appliedUs, machines, wasVoter, null, null);
         }
 
         /** For a change to links between sites, which hits no machine. */

@@ -6,9 +6,11 @@ import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.emulation.LinkFaults;
+import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.record.HistoryLine.AppliedFault;
 import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
 import io.edgebid.lab.replay.ReplayTarget.Roles;
+import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.MachineSelector.Role;
 import io.edgebid.lab.scenario.WorkloadEvent;
@@ -23,6 +25,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Pause;
 import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
+import io.edgebid.lab.scenario.WorkloadEvent.SlowFault;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -46,6 +49,7 @@ import java.util.stream.Stream;
  *   <li>A kill, pause or resume of a process in an unsuitable state has no effect, and the history line omits its
  *       machines.
  *   <li>A restart starts the selected processes that are dead. If none is, it kills them first.
+ *   <li>A slowdown stays with the processes that it selected until its duration ends, also across their restarts.
  * </ul>
  */
 final class FaultInjector {
@@ -55,6 +59,7 @@ final class FaultInjector {
     private static final long ELECTION_POLL_INTERVAL_US = 20_000;
 
     private final ReplayTarget target;
+    private final City city;
     private final Directory directory;
     private final List<PendingFault> pendingFaults = new ArrayList<>();
     private final Set<NodeId> deadNodes = new HashSet<>();
@@ -64,8 +69,9 @@ final class FaultInjector {
 
     private LinkFaults linkFaults = LinkFaults.NONE;
 
-    FaultInjector(ReplayTarget target, Directory directory) {
+    FaultInjector(ReplayTarget target, City city, Directory directory) {
         this.target = target;
+        this.city = city;
         this.directory = directory;
     }
 
@@ -82,7 +88,17 @@ final class FaultInjector {
 
     /** Faults on one site are applied in order, and so are faults on links. Others do not wait for each other. */
     void injectFault(Fault fault, Consumer<AppliedFault> onApplied) {
-        pendingFaults.add(new PendingFault(fault, onApplied));
+        enqueueChange(
+                fault,
+                onFinished -> applyFault(fault, applied -> {
+                    onApplied.accept(applied);
+                    onFinished.run();
+                }));
+    }
+
+    /** {@code change} starts or ends {@code fault}, and then runs its argument. */
+    private void enqueueChange(Fault fault, Consumer<Runnable> change) {
+        pendingFaults.add(new PendingFault(fault, change));
         startUnblockedFaults();
     }
 
@@ -92,9 +108,8 @@ final class FaultInjector {
                     && pendingFaults.subList(0, pendingFaults.indexOf(pending)).stream()
                             .noneMatch(pending::conflictsWith)) {
                 pending.started = true;
-                applyFault(pending.fault, applied -> {
+                pending.change.accept(() -> {
                     pendingFaults.remove(pending);
-                    pending.onApplied.accept(applied);
                     startUnblockedFaults();
                 });
             }
@@ -130,20 +145,31 @@ final class FaultInjector {
                     return;
                 } else {
                     nodes = findLeader(fault.site(), roles);
-                    nodes.forEach(faultedLeaders::addFirst);
+                    if (!(fault instanceof SlowFault)) {
+                        nodes.forEach(faultedLeaders::addFirst);
+                    }
                 }
             }
             List<NodeId> hitNodes = filterByState(fault, nodes);
-            applyMachineFault(fault, hitNodes, () -> onApplied.accept(describeFault(hitNodes, roles)));
+            applyMachineFault(fault, hitNodes, () -> onApplied.accept(describeFault(fault, hitNodes, roles)));
         });
     }
 
     private List<NodeId> listCandidates(MachineFault fault) {
         Site site = directory.getSite(fault.site());
-        List<Integer> indexes = fault.machine() instanceof MachineSelector.Index(int machine)
-                ? List.of(site.machines().get(machine).node())
-                : site.listNodes();
-        return indexes.stream().map(index -> new NodeId(site.id(), index)).toList();
+        String rack = fault.rack();
+        Stream<Integer> machines;
+        if (rack != null) {
+            machines = city.getSite(site.id()).listRackMachines(rack).stream();
+        } else if (fault.machine() instanceof MachineSelector.Index(int machine)) {
+            machines = Stream.of(machine);
+        } else {
+            machines = site.listNodes().stream();
+        }
+        return machines.map(machine ->
+                        new NodeId(site.id(), site.machines().get(machine).node()))
+                .distinct()
+                .toList();
     }
 
     private List<NodeId> findLeader(String site, Roles roles) {
@@ -169,7 +195,7 @@ final class FaultInjector {
             case Pause _ -> this::isRunning;
             case Resume _ -> pausedNodes::contains;
             case Restart _ when nodes.stream().anyMatch(deadNodes::contains) -> deadNodes::contains;
-            case Restart _, Isolate _ -> _ -> true;
+            case Restart _, Isolate _, SlowFault _ -> _ -> true;
         };
         return nodes.stream().filter(isAffected).toList();
     }
@@ -184,6 +210,7 @@ final class FaultInjector {
             case Pause _ -> applyProcessFault(ProcessFault.PAUSE, nodes, onApplied);
             case Resume _ -> applyProcessFault(ProcessFault.RESUME, nodes, onApplied);
             case Isolate _ -> applyLinkFaults(linkFaults.withIsolation(nodes), onApplied);
+            case SlowFault slow -> startSlowdowns(slow, nodes, onApplied);
             case Restart restart -> {
                 ProcessFault start = switch (requireNonNullElse(restart.disk(), DiskState.INTACT)) {
                     case INTACT -> ProcessFault.RESTART_INTACT;
@@ -195,6 +222,22 @@ final class FaultInjector {
                 applyProcessFault(ProcessFault.KILL, liveNodes, () -> applyProcessFault(start, nodes, onApplied));
             }
         }
+    }
+
+    private void startSlowdowns(SlowFault fault, List<NodeId> nodes, Runnable onApplied) {
+        List<Slowdown> started = nodes.stream().map(fault::toSlowdown).toList();
+        changeSlowdowns(slowdowns -> slowdowns.addAll(started), onApplied);
+        target.scheduleAt(
+                target.getTimeUs() + Math.round(fault.durationMs() * 1000),
+                // One copy of each is removed, since an overlapping fault may have added an equal slowdown.
+                () -> enqueueChange(
+                        fault, onEnded -> changeSlowdowns(slowdowns -> started.forEach(slowdowns::remove), onEnded)));
+    }
+
+    private void changeSlowdowns(Consumer<List<Slowdown>> change, Runnable onApplied) {
+        List<Slowdown> slowdowns = new ArrayList<>(linkFaults.listSlowdowns());
+        change.accept(slowdowns);
+        applyLinkFaults(linkFaults.withSlowdowns(slowdowns), onApplied);
     }
 
     private void applyProcessFault(ProcessFault fault, List<NodeId> nodes, Runnable onApplied) {
@@ -212,23 +255,28 @@ final class FaultInjector {
         target.applyProcessFault(fault, nodes, onApplied);
     }
 
-    private AppliedFault describeFault(List<NodeId> nodes, Roles roles) {
+    private AppliedFault describeFault(MachineFault fault, List<NodeId> nodes, Roles roles) {
         List<Integer> machines = nodes.stream()
                 .flatMap(node -> directory.listMachines(node).stream())
                 .sorted()
                 .toList();
-        boolean wasVoter = nodes.stream().anyMatch(node -> roles.voters().contains(node.index()));
-        return new AppliedFault(target.getTimeUs(), machines, wasVoter);
+        List<Integer> voters = nodes.stream()
+                .map(NodeId::index)
+                .filter(roles.voters()::contains)
+                .sorted()
+                .toList();
+        return new AppliedFault(
+                target.getTimeUs(), machines, !voters.isEmpty(), fault.rack() == null ? null : voters, null);
     }
 
     private static final class PendingFault {
         final Fault fault;
-        final Consumer<AppliedFault> onApplied;
+        final Consumer<Runnable> change;
         boolean started;
 
-        PendingFault(Fault fault, Consumer<AppliedFault> onApplied) {
+        PendingFault(Fault fault, Consumer<Runnable> change) {
             this.fault = fault;
-            this.onApplied = onApplied;
+            this.change = change;
         }
 
         boolean conflictsWith(PendingFault other) {
@@ -239,7 +287,7 @@ final class FaultInjector {
         }
 
         private boolean changesLinks() {
-            return fault instanceof Isolate || !(fault instanceof MachineFault);
+            return fault instanceof Isolate || fault instanceof SlowFault || !(fault instanceof MachineFault);
         }
     }
 }

@@ -40,7 +40,7 @@ public final class ScenarioReplay {
         this.scenario = scenario;
         this.timing = timing;
         this.target = target;
-        this.faultInjector = new FaultInjector(target, directory);
+        this.faultInjector = new FaultInjector(target, scenario.city(), directory);
         this.keyPrefix = Long.toHexString(target.getTimeUs()) + "-";
     }
 

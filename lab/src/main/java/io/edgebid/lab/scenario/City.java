@@ -13,15 +13,19 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.ModelHint;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.lab.emulation.DiskSpec;
 import io.edgebid.lab.emulation.Link;
 import io.edgebid.lab.emulation.LinkModel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,11 +76,23 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
         return links.stream().map(CityLink::toLink).toList();
     }
 
+    public CitySite getSite(String id) {
+        return sites.stream()
+                .filter(site -> site.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("unknown site " + Json.toText(id)));
+    }
+
     public LinkModel createLinkModel() {
         return new LinkModel(toLinks());
     }
 
-    /** One site. The components after {@code machines} are those of {@link SitePolicy}. */
+    /**
+     * One site. The components after {@code bandwidthMbps} are those of {@link SitePolicy}.
+     *
+     * @param disk that of each machine; null for the host's own, or the simulator's default
+     * @param bandwidthMbps the most that its nodes together send to other sites; null for no limit
+     */
     public record CitySite(
             String id,
             @Nullable String district,
@@ -84,6 +100,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable Double longitude,
             int uplinkMbps,
             List<MachineGroup> machines,
+            @Nullable DiskSpec disk,
+            @Nullable Double bandwidthMbps,
             @Nullable Double highWatermark,
             @Nullable Double lowWatermark,
             @Nullable Double reservedFraction,
@@ -113,6 +131,7 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     Math.clamp(machineCount, 0, Integer.MAX_VALUE),
                     1,
                     Site.MAX_MACHINE_COUNT);
+            checkDecimalRange("bandwidth_mbps", bandwidthMbps, 0.01, ApiLimits.MAX_RESOURCE_AMOUNT);
             checkDecimalRange("latitude", latitude, -90, 90);
             checkDecimalRange("longitude", longitude, -180, 180);
             var _ = new SitePolicy(
@@ -143,13 +162,28 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                 int uplinkMbps,
                 List<MachineGroup> machines,
                 SitePolicy policy) {
-            return new CitySite(
+            return new CitySite(id, district, latitude, longitude, uplinkMbps, machines, null, null, policy);
+        }
+
+        private CitySite(
+                String id,
+                @Nullable String district,
+                @Nullable Double latitude,
+                @Nullable Double longitude,
+                int uplinkMbps,
+                List<MachineGroup> machines,
+                @Nullable DiskSpec disk,
+                @Nullable Double bandwidthMbps,
+                SitePolicy policy) {
+            this(
                     id,
                     district,
                     latitude,
                     longitude,
                     uplinkMbps,
                     machines,
+                    disk,
+                    bandwidthMbps,
                     policy.highWatermark(),
                     policy.lowWatermark(),
                     policy.reservedFraction(),
@@ -165,7 +199,30 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
         }
 
         public CitySite withPolicy(SitePolicy policy) {
-            return of(id, district, latitude, longitude, uplinkMbps, machines, policy);
+            return new CitySite(id, district, latitude, longitude, uplinkMbps, machines, disk, bandwidthMbps, policy);
+        }
+
+        public CitySite withHardware(
+                List<MachineGroup> newMachines, @Nullable DiskSpec newDisk, @Nullable Double newBandwidthMbps) {
+            return new CitySite(
+                    id, district, latitude, longitude, uplinkMbps, newMachines, newDisk, newBandwidthMbps, toPolicy());
+        }
+
+        /** Returns the group of each machine, by machine index. */
+        public List<MachineGroup> listGroupsByMachine() {
+            return machines.stream()
+                    .flatMap(group -> Collections.nCopies(group.count(), group).stream())
+                    .toList();
+        }
+
+        /** Returns the indexes of the machines in {@code rack}. */
+        public List<Integer> listRackMachines(String rack) {
+            List<MachineGroup> groups = listGroupsByMachine();
+            String name = Machine.normalizeRack(rack);
+            return IntStream.range(0, groups.size())
+                    .filter(machine -> Objects.equals(name, groups.get(machine).rack()))
+                    .boxed()
+                    .toList();
         }
 
         public SitePolicy toPolicy() {
@@ -194,21 +251,33 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                             group.acceleratorSlots(),
                             group.memoryMib(),
                             null,
-                            group.devices()));
+                            group.devices(),
+                            group.rack()));
                 }
             }
             return new Site(id, requireNonNullElse(district, ""), uplinkMbps, expanded, toPolicy());
         }
     }
 
-    /** {@code count} identical machines. */
+    /**
+     * {@code count} identical machines.
+     *
+     * @param rack their failure domain
+     * @param prefillTokensPerS the rate that all restores on one machine share; null if they do not compete
+     */
     public record MachineGroup(
             int count,
             int acceleratorSlots,
             int memoryMib,
-            @Nullable List<Device> devices) {
+            @Nullable List<Device> devices,
+            @Nullable String rack,
+            @Nullable Double prefillTokensPerS) {
         public MachineGroup(int count, int acceleratorSlots, int memoryMib) {
             this(count, acceleratorSlots, memoryMib, null);
+        }
+
+        public MachineGroup(int count, int acceleratorSlots, int memoryMib, @Nullable List<Device> devices) {
+            this(count, acceleratorSlots, memoryMib, devices, null, null);
         }
 
         public MachineGroup {
@@ -216,6 +285,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                 devices = List.copyOf(devices);
                 Device.checkList(devices, acceleratorSlots);
             }
+            rack = Machine.normalizeRack(rack);
+            checkDecimalRange("prefill_tokens_per_s", prefillTokensPerS, 1, ApiLimits.MAX_RESOURCE_AMOUNT);
             checkRange("count", count, 1, Site.MAX_MACHINE_COUNT);
             checkRange("accelerator_slots", acceleratorSlots, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
             checkRange("memory_mib", memoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);

@@ -1,10 +1,12 @@
 package io.edgebid.lab.scenario;
 
+import static io.edgebid.api.ApiLimits.checkDecimalRange;
 import static io.edgebid.api.ApiLimits.checkRange;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.TaskIds;
+import io.edgebid.api.TaskKind;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Directory;
 import io.edgebid.lab.scenario.Scenario.PinnedSubmit;
@@ -15,6 +17,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.MachineFault;
 import io.edgebid.lab.scenario.WorkloadEvent.Partition;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.WorkloadEvent.Shed;
+import io.edgebid.lab.scenario.WorkloadEvent.SlowFault;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import io.edgebid.lab.scenario.WorkloadEvent.TaskRequest;
 import java.util.ArrayList;
@@ -56,8 +59,7 @@ final class ScenarioBuilder {
             case TaskRequest request -> checkOrigin(request);
             case Shed shed -> checkSite(shed.site());
             case DrainChange change -> checkMachine(change.site(), requireNonNullElse(change.machine(), 0));
-            case MachineFault fault ->
-                checkMachine(fault.site(), fault.machine() instanceof MachineSelector.Index(int index) ? index : 0);
+            case MachineFault fault -> checkMachineFault(fault);
             case Partition partition -> checkPartition(partition);
             case SetLink link -> List.of(link.from(), link.to()).forEach(this::checkSite);
             case Heal _ -> {}
@@ -82,6 +84,9 @@ final class ScenarioBuilder {
         if (submit.allowedDistricts() != null && !districts.containsAll(submit.allowedDistricts())) {
             throw new IllegalArgumentException(
                     "allowed_districts must name districts of the city, got " + submit.allowedDistricts());
+        }
+        if (submit.getContextTokens() > 0 && submit.kind() != TaskKind.CHAT) {
+            throw new IllegalArgumentException("context_tokens is for kind chat only, got " + submit.contextTokens());
         }
         Location location = submit.location();
         if (location != null) {
@@ -120,6 +125,20 @@ final class ScenarioBuilder {
         if (!origin.equals(request.site())) {
             throw new IllegalArgumentException(
                     "site must be " + origin + ", the origin of task " + request.task() + ", got " + request.site());
+        }
+    }
+
+    private void checkMachineFault(MachineFault fault) {
+        checkMachine(fault.site(), fault.machine() instanceof MachineSelector.Index(int index) ? index : 0);
+        String rack = fault.rack();
+        if ((rack == null) == (fault.machine() == null)) {
+            throw new IllegalArgumentException("exactly one of machine and rack is required");
+        }
+        if (rack != null && city.getSite(fault.site()).listRackMachines(rack).isEmpty()) {
+            throw new IllegalArgumentException("site " + fault.site() + " has no rack " + Json.toText(rack));
+        }
+        if (fault instanceof SlowFault slow) {
+            checkDecimalRange("duration_ms", slow.durationMs(), 1, MAX_AT_MS);
         }
     }
 

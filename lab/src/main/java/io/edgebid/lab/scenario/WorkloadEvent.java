@@ -1,5 +1,6 @@
 package io.edgebid.lab.scenario;
 
+import static io.edgebid.api.ApiLimits.checkDecimalRange;
 import static io.edgebid.api.ApiLimits.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,11 +10,15 @@ import io.edgebid.api.ApiLimits;
 import io.edgebid.api.OnOriginUnreachable;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
+import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.emulation.DiskSpec;
 import io.edgebid.lab.emulation.Link;
 import io.edgebid.lab.emulation.LinkFaults;
+import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.scenario.City.CityLink;
+import io.edgebid.node.executor.DeclaredWork;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(name = "resume", value = WorkloadEvent.Resume.class),
     @JsonSubTypes.Type(name = "restart", value = WorkloadEvent.Restart.class),
     @JsonSubTypes.Type(name = "isolate", value = WorkloadEvent.Isolate.class),
+    @JsonSubTypes.Type(name = "slow_disk", value = WorkloadEvent.SlowDisk.class),
+    @JsonSubTypes.Type(name = "slow_processor", value = WorkloadEvent.SlowProcessor.class),
     @JsonSubTypes.Type(name = "partition", value = WorkloadEvent.Partition.class),
     @JsonSubTypes.Type(name = "heal", value = WorkloadEvent.Heal.class),
     @JsonSubTypes.Type(name = "set_link", value = WorkloadEvent.SetLink.class)
@@ -67,13 +74,29 @@ public sealed interface WorkloadEvent {
     sealed interface MachineFault extends Fault {
         String site();
 
+        /** Null if the fault names a rack. */
+        @Nullable
         MachineSelector machine();
+
+        default @Nullable String rack() {
+            return null;
+        }
+    }
+
+    /** Slows processes for {@code durationMs}. They stay up, so it excuses no late answer. */
+    sealed interface SlowFault extends MachineFault {
+        double durationMs();
+
+        Slowdown toSlowdown(NodeId node);
     }
 
     /** Where a task of the preload runs. */
     record Location(String site, int machine) {}
 
-    /** {@code location} is for the preload only, and defaults to the first machine of {@code site} that fits. */
+    /**
+     * {@code location} is for the preload only, and defaults to the first machine of {@code site} that fits. The last
+     * three components are those of {@link DeclaredWork}.
+     */
     record Submit(
             @Nullable Double atMs,
             String task,
@@ -89,8 +112,49 @@ public sealed interface WorkloadEvent {
             @Nullable Integer forwardingMbps,
             @Nullable List<String> allowedDistricts,
             @Nullable Location location,
-            @Nullable OnOriginUnreachable onOriginUnreachable)
+            @Nullable OnOriginUnreachable onOriginUnreachable,
+            @Nullable Integer stateBytes,
+            @Nullable Integer changedBytesPerS,
+            @Nullable Integer contextTokens)
             implements TaskRequest {
+        /** Creates a task that declares no state and no context. */
+        public Submit(
+                @Nullable Double atMs,
+                String task,
+                String site,
+                TaskKind kind,
+                String model,
+                int acceleratorSlots,
+                int memoryMib,
+                int uplinkMbps,
+                double latencyLimitMs,
+                double durationS,
+                @Nullable Integer priority,
+                @Nullable Integer forwardingMbps,
+                @Nullable List<String> allowedDistricts,
+                @Nullable Location location,
+                @Nullable OnOriginUnreachable onOriginUnreachable) {
+            this(
+                    atMs,
+                    task,
+                    site,
+                    kind,
+                    model,
+                    acceleratorSlots,
+                    memoryMib,
+                    uplinkMbps,
+                    latencyLimitMs,
+                    durationS,
+                    priority,
+                    forwardingMbps,
+                    allowedDistricts,
+                    location,
+                    onOriginUnreachable,
+                    null,
+                    null,
+                    null);
+        }
+
         /** Also validates the task's fields. */
         public TaskSubmission toSubmission() {
             return new TaskSubmission(
@@ -107,12 +171,21 @@ public sealed interface WorkloadEvent {
                     location == null ? null : location.machine(),
                     allowedDistricts,
                     location == null || location.site().equals(site) ? null : location.site(),
-                    null,
+                    getWork().toParameters(),
                     onOriginUnreachable);
         }
 
         /** Returns a task with the same origin and requirements. */
         public Submit copyAs(String newTask, @Nullable Double newAtMs, @Nullable Location newLocation) {
+            return copyAs(newTask, newAtMs, newLocation, getWork());
+        }
+
+        public Submit withWork(DeclaredWork work) {
+            return copyAs(task, atMs, location, work);
+        }
+
+        private Submit copyAs(
+                String newTask, @Nullable Double newAtMs, @Nullable Location newLocation, DeclaredWork work) {
             return new Submit(
                     newAtMs,
                     newTask,
@@ -128,7 +201,26 @@ public sealed interface WorkloadEvent {
                     forwardingMbps,
                     allowedDistricts,
                     newLocation,
-                    onOriginUnreachable);
+                    onOriginUnreachable,
+                    omitZero(work.stateBytes()),
+                    omitZero(work.changedBytesPerS()),
+                    omitZero(work.contextTokens()));
+        }
+
+        private static @Nullable Integer omitZero(int value) {
+            return value == 0 ? null : value;
+        }
+
+        public DeclaredWork getWork() {
+            return new DeclaredWork(getStateBytes(), requireNonNullElse(changedBytesPerS, 0), getContextTokens());
+        }
+
+        public int getStateBytes() {
+            return requireNonNullElse(stateBytes, 0);
+        }
+
+        public int getContextTokens() {
+            return requireNonNullElse(contextTokens, 0);
         }
 
         public int getPriority() {
@@ -177,18 +269,74 @@ public sealed interface WorkloadEvent {
 
     record Undrain(Double atMs, String site, @Nullable Integer machine) implements DrainChange {}
 
-    record Kill(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+    record Kill(
+            Double atMs,
+            String site,
+            @Nullable MachineSelector machine,
+            @Nullable String rack) implements MachineFault {
+        public Kill(Double atMs, String site, MachineSelector machine) {
+            this(atMs, site, machine, null);
+        }
+    }
 
-    record Pause(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+    record Pause(
+            Double atMs,
+            String site,
+            @Nullable MachineSelector machine,
+            @Nullable String rack) implements MachineFault {
+        public Pause(Double atMs, String site, MachineSelector machine) {
+            this(atMs, site, machine, null);
+        }
+    }
 
-    record Resume(Double atMs, String site, MachineSelector machine) implements MachineFault {}
+    record Resume(
+            Double atMs,
+            String site,
+            @Nullable MachineSelector machine,
+            @Nullable String rack) implements MachineFault {
+        public Resume(Double atMs, String site, MachineSelector machine) {
+            this(atMs, site, machine, null);
+        }
+    }
 
     /** A null {@code disk} means {@code INTACT}. */
     record Restart(
             Double atMs,
             String site,
-            MachineSelector machine,
-            @Nullable DiskState disk) implements MachineFault {}
+            @Nullable MachineSelector machine,
+            @Nullable String rack,
+            @Nullable DiskState disk)
+            implements MachineFault {
+        public Restart(Double atMs, String site, MachineSelector machine, @Nullable DiskState disk) {
+            this(atMs, site, machine, null, disk);
+        }
+    }
+
+    /** Each sync takes {@code syncMs}. */
+    record SlowDisk(Double atMs, String site, MachineSelector machine, double syncMs, double durationMs)
+            implements SlowFault {
+        public SlowDisk {
+            checkDecimalRange("sync_ms", syncMs, 0, DiskSpec.MAX_SYNC_MS);
+        }
+
+        @Override
+        public Slowdown toSlowdown(NodeId node) {
+            return new Slowdown(node, syncMs, 1);
+        }
+    }
+
+    /** The process runs for {@code fraction} of each {@link Slowdown#PERIOD_NANOS}. */
+    record SlowProcessor(Double atMs, String site, MachineSelector machine, double fraction, double durationMs)
+            implements SlowFault {
+        public SlowProcessor {
+            checkDecimalRange("fraction", fraction, Slowdown.MIN_PROCESSOR_FRACTION, 1);
+        }
+
+        @Override
+        public Slowdown toSlowdown(NodeId node) {
+            return new Slowdown(node, 0, fraction);
+        }
+    }
 
     record Isolate(Double atMs, String site, MachineSelector machine) implements MachineFault {}
 

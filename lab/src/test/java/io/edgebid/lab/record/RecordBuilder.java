@@ -219,7 +219,9 @@ public final class RecordBuilder {
         MachineSelector selector = new MachineSelector.Index(machine);
         long timeUs = Math.round(startMs * 1000);
         history.add(HistoryLine.ofFault(
-                new Kill(startMs, site, selector), timeUs, new AppliedFault(timeUs, List.of(machine), true, true)));
+                new Kill(startMs, site, selector),
+                timeUs,
+                new AppliedFault(timeUs, List.of(machine), true, null, true)));
         return addFault(new Restart(endMs, site, selector, null), machine);
     }
 

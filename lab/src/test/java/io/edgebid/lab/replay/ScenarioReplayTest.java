@@ -47,7 +47,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioReplayTest {
     private static final City CITY = new City(
-            null, List.of(City.CitySite.of("a", null, 100, List.of(new City.MachineGroup(6, 1, 100)))), List.of());
+            null,
+            List.of(City.CitySite.of(
+                    "a",
+                    null,
+                    100,
+                    List.of(
+                            new City.MachineGroup(2, 1, 100),
+                            new City.MachineGroup(2, 1, 100, null, "upper", null),
+                            new City.MachineGroup(2, 1, 100)))),
+            List.of());
 
     private final FakeTarget target = new FakeTarget();
     private ReplayTiming timing = new ReplayTiming(0, 60);
@@ -110,6 +119,31 @@ class ScenarioReplayTest {
 
         assertThatThrownBy(() -> replayEvents(createPreload("x")))
                 .hasMessageContainingAll("preload task x", "no_capacity");
+    }
+
+    @Test
+    void hitsEveryProcessOfARackAndNamesItsVoters() {
+        List<HistoryLine> history =
+                replayEvents(new Kill(0.0, "a", null, "upper"), new Restart(900.0, "a", null, "upper", null));
+
+        List<NodeId> nodes = List.of(new NodeId("a", 2), new NodeId("a", 3));
+        assertThat(target.processFaults).containsExactly("KILL " + nodes, "RESTART_INTACT " + nodes);
+        assertThat(history.getFirst().appliedFault().machines()).containsExactly(2, 3);
+        assertThat(history.getFirst().appliedFault().voters()).containsExactly(2);
+    }
+
+    @Test
+    void endsEachSlowdownAfterItsOwnDuration() {
+        replayEvents(
+                new WorkloadEvent.SlowDisk(0.0, "a", LEADER, 80, 1000),
+                new WorkloadEvent.SlowDisk(100.0, "a", LEADER, 80, 2000),
+                new WorkloadEvent.SlowProcessor(200.0, "a", new MachineSelector.Index(4), 0.25, 100),
+                new Heal(400.0));
+
+        assertThat(target.linkFaults)
+                .extracting(faults -> faults.getSlowdown(new NodeId("a", 0)))
+                .extracting(slowdown -> slowdown.syncMs() + " " + slowdown.processorFraction())
+                .containsExactly("80.0 1.0", "80.0 1.0", "80.0 0.25", "80.0 1.0", "80.0 1.0", "80.0 1.0", "0.0 1.0");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.core.model.Machine;
+import io.edgebid.lab.emulation.DiskSpec;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.scenario.WorkloadEvent.Kill;
 import io.edgebid.lab.scenario.WorkloadEvent.Restart;
@@ -66,6 +67,9 @@ class ScenarioTest {
             "location": {"site": "b", "machine": 3}             | machine of site b must be from 0 to 2
             "location": {"site": "b", "machine": 0}, "at_ms": 1 | location is for the preload only
             "allowed_districts": ["harbor"]                     | allowed_districts of preload task x exclude site a
+            "state_bytes": -1                                   | state_bytes must be from 0 to 1073741824
+            "changed_bytes_per_s": 5                            | changed_bytes_per_s needs state_bytes
+            "context_tokens": 20000000                          | context_tokens must be from 0 to 10000000
             "allowed_districts": ["airport"]                    | allowed_districts must name districts of the city
             """)
     void rejectsImpossibleConstraint(String keys, String expectedMessage) {
@@ -73,6 +77,45 @@ class ScenarioTest {
                         CITY.replace("\"id\": \"b\"", "\"id\": \"b\", \"district\": \"harbor\""),
                         SUBMIT.formatted("x", 2).replace("}", ", " + keys + "}")))
                 .hasMessageContaining("line 1: " + expectedMessage);
+    }
+
+    @Test
+    void keepsStateAndHardwareWhenWrittenCompressed() throws IOException {
+        Scenario scenario = readScenario(
+                CITY.replace("\"count\": 4", "\"count\": 4, \"rack\": \"r\", \"prefill_tokens_per_s\": 900")
+                        .replace("\"id\": \"a\"", """
+                                "id": "a", "bandwidth_mbps": 40,
+                                "disk": {"sync_p50_ms": 3.5, "sync_p99_ms": 10, "write_mib_s": 400}"""),
+                SUBMIT.formatted("x", 1)
+                                .replace(
+                                        "}",
+                                        ", \"state_bytes\": 900, \"changed_bytes_per_s\": 8, \"context_tokens\": 7}")
+                        + """
+                        {"at_ms": 5, "op": "kill", "site": "a", "rack": "r"}
+                        {"at_ms": 6, "op": "slow_disk", "site": "a", "machine": "leader", "sync_ms": 9, "duration_ms": 70}
+                        """);
+        scenario.withCacheFraction(0.5).write(directory.resolve("copy"), /* compressed= */ true);
+        Scenario copy = Scenario.read(directory.resolve("copy"));
+
+        City.CitySite site = copy.city().getSite("a");
+        assertThat(site.disk()).isEqualTo(new DiskSpec(3.5, 10.0, 400.0));
+        assertThat(site.bandwidthMbps()).isEqualTo(40);
+        assertThat(site.listRackMachines("R")).containsExactly(1, 2, 3, 4);
+        assertThat(site.toSite(5).machines()).extracting(Machine::rack).containsExactly(null, "r", "r", "r", "r");
+        assertThat(site.machines().getLast().prefillTokensPerS()).isEqualTo(900);
+        assertThat(copy.preload().getFirst().toPinnedEvent().toSubmission().parameters())
+                .isEqualTo("state_bytes=900 changed_bytes_per_s=8 context_tokens=7");
+        assertThat(copy.timedEvents())
+                .containsExactly(
+                        new Kill(5.0, "a", null, "r"),
+                        new WorkloadEvent.SlowDisk(6.0, "a", MachineSelector.Role.LEADER, 9, 70));
+    }
+
+    @Test
+    void rejectsContextOfCamera() {
+        String line = SUBMIT.formatted("x", 1).replace("\"chat\"", "\"camera\", \"context_tokens\": 5");
+
+        assertThatThrownBy(() -> readScenario(CITY, line)).hasMessageContaining("context_tokens is for kind chat only");
     }
 
     @Test
@@ -106,6 +149,13 @@ class ScenarioTest {
             {"at_ms": 1, "op": "undrain", "site": "c"}                  | unknown site "c"
             {"at_ms": 1, "op": "kill", "site": "a", "machine": 5}       | machine of site a must be from 0 to 4
             {"at_ms": 1, "op": "kill", "site": "a", "machine": "any"}   | machine: must be an index
+            {"at_ms": 1, "op": "kill", "site": "a"}                     | exactly one of machine and rack is required
+            {"at_ms": 1, "op": "pause", "site": "a", "machine": 1, "rack": "r"} | exactly one of machine and rack
+            {"at_ms": 1, "op": "restart", "site": "a", "rack": "r"}     | site a has no rack "r"
+            {"at_ms": 1, "op": "isolate", "site": "a", "rack": "r"}     | machine: required key is missing
+            {"at_ms": 1, "op": "slow_disk", "site": "a", "machine": 1, "sync_ms": -1, "duration_ms": 9} | sync_ms must be
+            {"at_ms": 1, "op": "slow_disk", "site": "a", "machine": 1, "sync_ms": 1, "duration_ms": 0} | duration_ms must
+            {"at_ms": 1, "op": "slow_processor", "site": "a", "machine": 1, "fraction": 2, "duration_ms": 9} | fraction must
             {"at_ms": 1, "op": "partition", "sites": ["a"], "others": ["a"]} | sites must not be empty or overlap
             {"at_ms": 1, "op": "set_link", "from": "a", "to": "a", "rtt_ms": 1} | from and to must be different
             """)
@@ -141,6 +191,11 @@ class ScenarioTest {
             "id": "b"   | "id": "../b" | line 5: sites[1]: id must have
             "to": "b"   | "to": "c"    | links[0]: unknown site "c"
             "count": 4  | "count": 0   | line 4: sites[0].machines[1]: count must be from 1
+            "count": 4  | "count": 4, "rack": "" | sites[0].machines[1]: rack must have 1 to
+            "count": 4  | "count": 4, "prefill_tokens_per_s": 0 | prefill_tokens_per_s must be from 1
+            "id": "b"   | "id": "b", "bandwidth_mbps": 0 | sites[1]: bandwidth_mbps must be from 0.01
+            "id": "b"   | "id": "b", "disk": {"sync_p50_ms": 5, "sync_p99_ms": 4} | sites[1].disk: sync_p99_ms must be from 5
+            "id": "b"   | "id": "b", "disk": {"sync_p99_ms": 4} | sync_p99_ms needs sync_p50_ms
             "rtt_ms": 4 | "rtt_ms": -4 | links[0]: rtt_ms
             4}]         | 4}, {"from": "b", "to": "a", "rtt_ms": 1}] | links[1]: duplicate link
             """)

@@ -51,8 +51,8 @@ final class FaultHistory {
 
     private void recordFault(Fault fault, List<Integer> machines, boolean wasVoter, boolean graceful) {
         long nowUs = city.getEvents().getNowUs();
-        lines.add(
-                HistoryLine.ofFault(fault, nowUs, new AppliedFault(nowUs, machines, wasVoter, graceful ? true : null)));
+        lines.add(HistoryLine.ofFault(
+                fault, nowUs, new AppliedFault(nowUs, machines, wasVoter, null, graceful ? true : null)));
         city.reportEvent(fault::toString);
     }
 }
