@@ -25,6 +25,7 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.dashboard.Dashboard;
 import io.edgebid.lab.bench.AotCache;
+import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.cluster.Cluster;
 import io.edgebid.lab.cluster.ClusterDirectory;
 import io.edgebid.lab.cluster.ClusterLauncher;
@@ -108,12 +109,16 @@ class BrowserTest {
                         "Time to ready, p99");
         assertThat(browser.countElements(".marker")).isEqualTo(2);
         assertThat(browser.countElements(".chart svg")).isEqualTo(3);
+        assertThat(browser.getText("#sites tr:nth-child(2)")).contains(ORIGIN, " ms");
+        browser.pressKeys(Keys.TAB, Keys.ENTER);
+        browser.waitForText("#map-selection", "1 tasks out, 0 in");
         browser.checkNoErrorOrInjection();
 
         RunRecord run = new RunDirectory(directory.resolve("run")).readRecord();
         RunRecord withoutExecutions =
                 new RunRecord(CITY, run.metadata(), run.history(), List.of(), run.ledgers(), Map.of());
-        browser.openPage(HtmlReport.writeReport(withoutExecutions, Reporter.createReport(withoutExecutions), directory)
+        browser.openPage(HtmlReport.writeReport(
+                        new RunIndex(withoutExecutions), Reporter.createReport(withoutExecutions), directory)
                 .toUri());
         browser.waitForText("#verdict", "Failed");
         assertThat(browser.getText("#violations")).contains(TASK, "task lost");

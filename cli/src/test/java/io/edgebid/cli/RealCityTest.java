@@ -21,6 +21,9 @@ import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent;
+import io.edgebid.lab.usage.Counter;
+import io.edgebid.lab.usage.RunUsage;
+import io.edgebid.lab.usage.Usage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -207,6 +210,20 @@ class RealCityTest {
         commands.runCommand(0, "assemble run --faults faults.jsonl" + records);
 
         assertThat(readRecord().metadata().clockErrorUs()).isPositive();
+        Usage usage = RunUsage.read(directory.resolve("run")).measureUsage(0, Long.MAX_VALUE);
+        assertThat(List.of(
+                        Counter.LEADER_US,
+                        Counter.LOOP_RUNNING_NS,
+                        Counter.SEND_NS,
+                        Counter.WAN_SENT_BYTES,
+                        Counter.LAN_SENT_BYTES,
+                        Counter.SYNC_NS,
+                        Counter.DISK_WRITTEN_BYTES,
+                        Counter.HOST_BUSY_TICKS))
+                .allMatch(counter -> usage.get(counter) > 0);
+        assertThat(directory.resolve("run/profile.md"))
+                .content()
+                .contains("Cores of 3 hosts", "| Top origin's leader | 1 |");
         assertThat(readRecord().history())
                 .filteredOn(line -> line.event() instanceof WorkloadEvent.Kill)
                 .hasSize(2);

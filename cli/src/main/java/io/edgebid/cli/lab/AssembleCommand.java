@@ -47,6 +47,6 @@ public final class AssembleCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         RunRecord record = RecordAssembler.assembleRecord(
                 DriverRun.read(output), recordDirectories, faultsFile, new OutputDirectory(output, overwrite.enabled));
-        return ReportPrinter.printReport(outputOptions, record, output);
+        return ReportPrinter.printBenchmark(outputOptions, record, output);
     }
 }

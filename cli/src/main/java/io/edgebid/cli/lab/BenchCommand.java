@@ -76,7 +76,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (clusterDirectory == null) {
             RunRecord record = benchmark.runOnNewCluster(
                     launchOptions.createLauncher(outputOptions), clusterOptions.createSpec(scenario.city()));
-            return ReportPrinter.printReport(outputOptions, record, output);
+            return ReportPrinter.printBenchmark(outputOptions, record, output);
         }
         rejectNodeOptions();
         benchmark.runOnExistingCluster(ClusterManifest.read(clusterDirectory));

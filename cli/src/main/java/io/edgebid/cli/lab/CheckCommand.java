@@ -2,9 +2,11 @@ package io.edgebid.cli.lab;
 
 import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
+import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.report.Report;
 import io.edgebid.lab.report.Reporter;
+import io.edgebid.lab.usage.RunUsage;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,7 +27,8 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Report report = Reporter.createReport(new RunDirectory(directory).readRecord());
+        Report report = Reporter.createReport(
+                new RunIndex(new RunDirectory(directory).readRecord()), RunUsage.read(directory), _ -> true);
         outputOptions.printResult(report, Report::formatSummary);
         return report.violations().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }

@@ -4,12 +4,10 @@ import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.bench.OutputDirectory;
 import io.edgebid.lab.plugin.Baseline;
+import io.edgebid.lab.profile.ReportFiles;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.replay.ReplayTiming;
-import io.edgebid.lab.report.HtmlReport;
-import io.edgebid.lab.report.Report;
-import io.edgebid.lab.report.Reporter;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.simulation.SimulatedReplay;
 import io.edgebid.lab.simulation.SimulationSettings;
@@ -176,10 +174,12 @@ public final class SimulateCommand implements Callable<Integer> {
             RunDirectory directory = new RunDirectory(outputDirectory);
             directory.writeRecord(run.record());
             // The record lacks some of the seed's faults, so only the run knows which violations they explain.
-            Report report = Reporter.writeReport(
-                    run.record(), directory, violation -> run.failures().contains(violation.toString()));
-            outputOptions.printProgress(
-                    "Charts and map: " + HtmlReport.writeReport(run.record(), report, outputDirectory));
+            ReportFiles.write(
+                            run.record(),
+                            outputDirectory,
+                            violation -> run.failures().contains(violation.toString()))
+                    .listDescriptions()
+                    .forEach(outputOptions::printProgress);
         }
     }
 

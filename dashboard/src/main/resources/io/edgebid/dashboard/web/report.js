@@ -10,7 +10,15 @@ import {
 } from "./charts.js";
 import { describeCause, describeDecline, describeRefusal } from "./codes.js";
 import { createFigure, createHtml, createId, createSpan, createTable, getElement } from "./dom.js";
-import { formatCode, formatCount, formatLatency, formatPercent, formatQuantity, formatScenarioTime } from "./format.js";
+import {
+  formatCode,
+  formatCount,
+  formatDuration,
+  formatLatency,
+  formatPercent,
+  formatQuantity,
+  formatScenarioTime,
+} from "./format.js";
 import { CityMap } from "./map.js";
 
 /** @type {Run} */
@@ -116,12 +124,69 @@ function showFigures() {
   drawCountBars(getElement("rounds"), Object.fromEntries(rounds), "No answers");
 }
 
+/** @type {(counts: Record<string, number>, describe: (code: string) => string) => string} */
+const formatCounts = (counts, describe) =>
+  Object.entries(counts)
+    .sort(([, first], [, second]) => second - first)
+    .map(([code, count]) => `${describe(code)} ${formatCount(count)}`)
+    .join(", ");
+
+/** @type {(durations: Percentiles, rank: "p50" | "p99" | "max") => string} */
+const formatRank = (durations, rank) => (durations.count ? formatDuration(durations[rank]) : "");
+
+/** @param {(siteId: string) => void} showOnMap */
+function showSites(showOnMap) {
+  showTable(
+    "sites",
+    [
+      "Site",
+      "Requests",
+      "Wait p50",
+      "p99",
+      "Max",
+      "p99 with penalties",
+      "Unanswered",
+      "Refused",
+      "Why",
+      "Its candidates",
+      "Won",
+      "Their wait p99",
+    ],
+    run.site_summaries.map((summary) => {
+      const button = createHtml("button", { type: "button" }, createId(summary.site));
+      button.onclick = () => showOnMap(summary.site);
+      return [
+        button,
+        formatCount(summary.request_count),
+        formatRank(summary.wait_ms, "p50"),
+        formatRank(summary.wait_ms, "p99"),
+        formatRank(summary.wait_ms, "max"),
+        formatRank(summary.penalized_wait_ms, "p99"),
+        formatCount(summary.unknown_count),
+        formatCount(summary.refused_count),
+        formatCounts(summary.refusals_by_reason, describeRefusal),
+        formatCounts(summary.candidates_by_reason, describeDecline),
+        formatCount(summary.won_wait_ms.count),
+        formatRank(summary.won_wait_ms, "p99"),
+      ];
+    }),
+  );
+  const note =
+    "A penalty counts a missing answer as 2 s, and before any fault also a refusal for time or overload. A site's button selects it on the map.";
+  getElement("sites").append(createSpan("muted", note));
+}
+
+/** Returns the function that selects a site. */
 function showMap() {
   const [outgoing, incoming] = [Map.groupBy(run.flows, (flow) => flow.from), Map.groupBy(run.flows, (flow) => flow.to)];
   /** @param {Flow[]} flows */
   const formatTotal = (flows = []) => formatCount(flows.reduce((sum, flow) => sum + flow.count, 0));
+  const refusingSites = new Set(run.site_summaries.filter((site) => site.refused_count).map((site) => site.site));
+  /** @type {{tone: Tone, symbol: string}} */
+  const badge = { tone: "warning", symbol: "!" };
   const sites = run.sites.map(({ location, slot_count: slotCount, peak_load: load }) => ({
     location,
+    badge: refusingSites.has(location.id) ? badge : undefined,
     slotCount,
     load,
     description: `Peak load ${formatPercent(load)}, ${formatTotal(outgoing.get(location.id))} tasks out, ${formatTotal(incoming.get(location.id))} in`,
@@ -129,10 +194,15 @@ function showMap() {
   /** @param {string | null} siteId */
   const selectSite = (siteId) => {
     map.showSites(sites, siteId);
+    const selected = sites.find((site) => site.location.id === siteId);
+    getElement("map-selection").replaceChildren(
+      ...(selected ? [createId(selected.location.id), `: ${selected.description}`] : []),
+    );
     map.showFlows(run.flows.filter((flow) => siteId === null || flow.from === siteId || flow.to === siteId));
   };
   const map = new CityMap(getElement("map"), getElement("map-legend"), selectSite);
   selectSite(null);
+  return selectSite;
 }
 
 function drawCharts() {
@@ -150,5 +220,9 @@ getElement("scope").append(
 showVerdict();
 showFaults();
 showFigures();
-showMap();
+const selectSite = showMap();
+showSites((siteId) => {
+  selectSite(siteId);
+  getElement("map-card").scrollIntoView({ block: "nearest" });
+});
 new ResizeObserver(drawCharts).observe(getElement("wait-chart"));

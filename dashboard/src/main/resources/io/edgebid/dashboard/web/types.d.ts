@@ -80,8 +80,22 @@ interface Run {
   violation_count: number;
   violations: { promise: string; rule: string; time_us: number; site: string; task?: string; message: string }[];
   sites: { location: SiteLocation; slot_count: number; peak_load: number }[];
+  site_summaries: SiteSummary[];
   flows: Flow[];
   activity: Activity;
+}
+
+interface SiteSummary {
+  site: string;
+  request_count: number;
+  placed_count: number;
+  refused_count: number;
+  unknown_count: number;
+  wait_ms: Percentiles;
+  penalized_wait_ms: Percentiles;
+  refusals_by_reason: Record<string, number>;
+  candidates_by_reason: Record<string, number>;
+  won_wait_ms: Percentiles;
 }
 
 interface Amounts {

@@ -54,6 +54,7 @@ final class LoadDriver implements ReplayTarget {
     private static final long HEALTH_TIMEOUT_MS = 500;
 
     private final Scenario scenario;
+    private final ReplayTiming timing;
     private final ClusterManifest manifest;
     private final FaultControl faultControl;
     private final Consumer<String> progress;
@@ -65,6 +66,7 @@ final class LoadDriver implements ReplayTarget {
             Thread.ofPlatform().name("fault").daemon().factory());
     private final Map<String, SiteClient> siteClients = new HashMap<>();
     private final Map<NodeId, SiteClient> nodeClients;
+    private final UsageControl usageControl;
     private final Set<NodeId> stoppedNodes = new HashSet<>();
     private final List<Long> sendLagsUs = new ArrayList<>();
     private final CompletableFuture<List<HistoryLine>> result = new CompletableFuture<>();
@@ -72,16 +74,19 @@ final class LoadDriver implements ReplayTarget {
 
     private LoadDriver(
             Scenario scenario,
+            ReplayTiming timing,
             ClusterManifest manifest,
             FaultControl faultControl,
             Consumer<String> progress,
             boolean connectsAhead,
             ClientTransport transport) {
         this.scenario = scenario;
+        this.timing = timing;
         this.manifest = manifest;
         this.faultControl = faultControl;
         this.progress = progress;
         this.nodeClients = manifest.createNodeClients(transport);
+        this.usageControl = new UsageControl(manifest, nodeClients);
         this.connectsAhead = connectsAhead;
         this.transport = transport;
         createSiteClients();
@@ -108,9 +113,10 @@ final class LoadDriver implements ReplayTarget {
             Consumer<DriverRun> runWriter) {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_TRANSPORT_THREAD_COUNT);
         try (ClientTransport transport = ClientTransport.createWithoutWarmUp(threadCount)) {
-            LoadDriver driver = new LoadDriver(scenario, manifest, faultControl, progress, connectsAhead, transport);
+            LoadDriver driver =
+                    new LoadDriver(scenario, timing, manifest, faultControl, progress, connectsAhead, transport);
             try {
-                return driver.runReplay(timing, run -> {
+                return driver.runReplay(run -> {
                     // After an overload, the connections may hold every file descriptor.
                     transport.close();
                     runWriter.accept(run);
@@ -122,7 +128,7 @@ final class LoadDriver implements ReplayTarget {
         }
     }
 
-    private DriverRun runReplay(ReplayTiming timing, Consumer<DriverRun> runWriter) {
+    private DriverRun runReplay(Consumer<DriverRun> runWriter) {
         progress.accept("preloading " + scenario.preload().size() + " tasks"
                 + (timing.idleS() > 0 ? ", then idling for " + timing.idleS() + " s" : ""));
         int processesPerSite = manifest.countProcessesPerSite();
@@ -139,7 +145,8 @@ final class LoadDriver implements ReplayTarget {
     }
 
     private DriverRun createRun(List<HistoryLine> history, int processesPerSite) {
-        var summary = new DriverRun.Summary(processesPerSite, getTimeUs(), measureOverhead(), List.of());
+        var summary = new DriverRun.Summary(
+                processesPerSite, getTimeUs(), measureOverhead(), List.of(), usageControl.listJvmOptions());
         return new DriverRun(scenario.city(), history, summary);
     }
 
@@ -271,13 +278,14 @@ final class LoadDriver implements ReplayTarget {
                 .filter(_ -> connectsAhead)
                 .distinct()
                 .map(site -> requireNonNull(siteClients.get(site)).openConnections(1));
-        deliverResult(combineAll(connections), _ -> {
+        // The first call opens the connections and loads the samplers' code, which can take longer than a burst.
+        deliverResult(combineAll(connections).thenCompose(_ -> usageControl.startSampling(scenario, timing)), _ -> {
             // Otherwise the full collection shrinks the heap, and the burst needs young collections.
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");
             System.gc();
             initialGcTimeMs = readGcTimeMs();
             progress.accept("replaying " + scenario.timedEvents().size() + " timed events, then waiting at least 10 s");
-            onPrepared.run();
+            deliverResult(usageControl.startSampling(scenario, timing), _ -> onPrepared.run());
         });
     }
 

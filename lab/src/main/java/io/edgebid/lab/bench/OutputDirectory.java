@@ -3,9 +3,11 @@ package io.edgebid.lab.bench;
 import io.edgebid.install.FileTrees;
 import io.edgebid.lab.cluster.ClusterDirectory;
 import io.edgebid.lab.cluster.NodeProcesses;
+import io.edgebid.lab.profile.ReportFiles;
 import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.recorder.RecordFiles;
 import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.usage.RunUsage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -20,8 +22,11 @@ import java.util.stream.Stream;
  */
 public record OutputDirectory(Path path, boolean overwrite) {
     static final String CLUSTER_DIRECTORY = "cluster";
-    static final List<String> NODE_RECORD_DIRECTORIES =
-            List.of(RecordFiles.EXECUTIONS_DIRECTORY, RecordFiles.REPLICAS_DIRECTORY, RecordFiles.MESSAGES_DIRECTORY);
+    static final List<String> NODE_RECORD_DIRECTORIES = List.of(
+            RecordFiles.EXECUTIONS_DIRECTORY,
+            RecordFiles.REPLICAS_DIRECTORY,
+            RecordFiles.MESSAGES_DIRECTORY,
+            RunUsage.DIRECTORY);
 
     private static final String MARKER_FILE = ".edgebid-run";
 
@@ -54,7 +59,8 @@ public record OutputDirectory(Path path, boolean overwrite) {
     private List<Path> listAssembledEntries() {
         return Stream.concat(
                         new RunDirectory(path).listCityWideEntries().stream(),
-                        NODE_RECORD_DIRECTORIES.stream().map(path::resolve))
+                        Stream.concat(NODE_RECORD_DIRECTORIES.stream(), Stream.of(ReportFiles.PROFILE_FILE))
+                                .map(path::resolve))
                 .toList();
     }
 

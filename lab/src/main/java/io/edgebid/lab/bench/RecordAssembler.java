@@ -10,7 +10,9 @@ import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.record.RunMetadata;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.scenario.Scenario;
+import io.edgebid.lab.usage.RunUsage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,10 +58,11 @@ public final class RecordAssembler {
         Map<NodeId, Long> offsetsUs = new HashMap<>();
         hosts.forEach(host -> host.nodes().forEach(node -> offsetsUs.put(node, host.getOffsetUs())));
         output.prepareAssembly();
-        for (Map.Entry<Path, NodeFile> entry : filesByTarget.entrySet()) {
+        filesByTarget.entrySet().parallelStream().forEach(entry -> {
             NodeFile file = entry.getValue();
             copyLog(file.source(), entry.getKey(), offsetsUs.getOrDefault(file.node(), 0L));
-        }
+        });
+        RunUsage.writeSetup(output.path(), run.summary().toSetup());
         RunMetadata metadata = new RunMetadata(
                         nodes.size(),
                         HostClock.computeClockErrorUs(hosts),
@@ -87,10 +90,14 @@ public final class RecordAssembler {
         return filesByTarget;
     }
 
-    private static void copyLog(Path source, Path target, long offsetUs) throws IOException {
+    private static void copyLog(Path source, Path target, long offsetUs) {
         if (offsetUs == 0) {
-            Files.createDirectories(target.getParent());
-            Files.copy(source, target);
+            try {
+                Files.createDirectories(target.getParent());
+                Files.copy(source, target);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot copy " + source + ": " + e.getMessage(), e);
+            }
             return;
         }
         List<ObjectNode> lines = JsonFiles.readLog(source, ObjectNode.class);

@@ -9,20 +9,26 @@ import io.edgebid.lab.recorder.ClockReading;
 import io.edgebid.lab.recorder.RecordFiles;
 import io.edgebid.lab.recorder.RunRecorder;
 import io.edgebid.lab.recorder.UnixClock;
+import io.edgebid.lab.usage.SamplingPlan;
+import io.edgebid.lab.usage.UsageSampler;
 import io.edgebid.node.config.NegotiationOverrides;
 import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.ResolvedConfig;
 import io.edgebid.node.http.ApiServer;
+import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeSettings;
+import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.server.NodePlugin;
 import io.edgebid.node.transport.LinkInterceptor;
 import io.edgebid.node.transport.Transport;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements the keys {@code emulation}, {@code record_directory} and {@code negotiation.addressing} of a node's configuration.
@@ -30,13 +36,15 @@ import java.nio.file.Path;
  * <p>The nodes of an emulated city delay each received frame by half of the round trip and jitter. With {@code
  * shared_clock}, which needs all nodes on one host, the delay counts from the send time. {@code POST /v1/emulation}
  * takes the whole set of {@link LinkFaults}, and applies it to all nodes of that host. {@code POST /v1/clock} and
- * {@code POST /v1/connections} each take a body shaped like their answer, and ignore its values.
+ * {@code POST /v1/connections} each take a body shaped like their answer, and ignore its values. {@code POST /v1/usage} takes a
+ * {@link SamplingPlan}.
  */
 public final class BenchmarkPlugin implements NodePlugin {
     private final ResolvedConfig config;
     private final NodeId id;
     private final EventLoop loop;
     private final UnixClock clock;
+    private final @Nullable UsageSampler sampler;
 
     /** Registered in META-INF/services. */
     public static final class Provider implements NodePlugin.Factory {
@@ -51,6 +59,15 @@ public final class BenchmarkPlugin implements NodePlugin {
         this.loop = loop;
         id = config.settings().id();
         clock = UnixClock.calibrate(loop::nanoTime);
+        String directory = config.declared().recordDirectory();
+        sampler = directory == null
+                ? null
+                : new UsageSampler(config.resolvePath(directory), id, loop, this::readUnixMicros);
+    }
+
+    @Override
+    public Disk wrapDisk(Disk disk) {
+        return sampler == null ? disk : sampler.wrapDisk(disk);
     }
 
     @Override
@@ -88,7 +105,14 @@ public final class BenchmarkPlugin implements NodePlugin {
     }
 
     @Override
-    public void addRoutes(ApiServer server, NodeService service, Transport transport) {
+    public void addRoutes(
+            ApiServer server, NodeService service, Supplier<NodeStatus> statusReader, Transport transport) {
+        if (sampler != null) {
+            server.addPostRoute(
+                    "/v1/usage",
+                    SamplingPlan.class,
+                    plan -> sampler.startSampling(plan, transport.getSendCounters(), statusReader));
+        }
         NodeConfig.Emulation emulation = config.declared().emulation();
         if (emulation != null) {
             Path directory = config.resolvePath(emulation.directory());

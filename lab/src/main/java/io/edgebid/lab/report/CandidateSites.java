@@ -14,18 +14,18 @@ import java.util.stream.Stream;
  * The sites at which a placement counts: in an allowed district, within the task's limit, jitter included, and for an
  * offload not shedding.
  */
-final class CandidateSites {
+public final class CandidateSites {
     private final RunIndex run;
     private final Set<String> sheddingSites;
     private final Map<String, List<String>> sitesByOrigin = new HashMap<>();
 
-    CandidateSites(RunIndex run, Set<String> sheddingSites) {
+    public CandidateSites(RunIndex run, Set<String> sheddingSites) {
         this.run = run;
         this.sheddingSites = sheddingSites;
     }
 
     /** Returns the origin, then the other sites by initial round trip and file order. */
-    Stream<String> streamSites(PlacementRequest request, Submit task, boolean farthestFirst) {
+    public Stream<String> streamSites(PlacementRequest request, Submit task, boolean farthestFirst) {
         List<String> others = sitesByOrigin.computeIfAbsent(task.site(), this::sortOtherSites);
         return Stream.concat(Stream.of(task.site()), (farthestFirst ? others.reversed() : others).stream())
                 .filter(site -> !(request.isOffload() && sheddingSites.contains(site))

@@ -4,11 +4,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Formats counts of the API's codes as words. */
-final class CountFormatter {
+public final class CountFormatter {
     private CountFormatter() {}
 
     /** Returns a text such as "no capacity 5, task busy 3", with the highest count first. */
-    static String formatCounts(Map<String, Long> countsByCode) {
+    public static String formatCounts(Map<String, Long> countsByCode) {
         return countsByCode.isEmpty()
                 ? "none"
                 : countsByCode.entrySet().stream()

@@ -61,6 +61,7 @@ public final class HtmlReport {
             int violationCount,
             List<Violation> violations,
             List<SiteLoad> sites,
+            List<SiteSummary> siteSummaries,
             List<Flow> flows,
             Activity activity) {}
 
@@ -79,18 +80,17 @@ public final class HtmlReport {
     private HtmlReport() {}
 
     /** Returns the file that it wrote to {@code directory}. */
-    public static Path writeReport(RunRecord record, Report report, Path directory) {
+    public static Path writeReport(RunIndex run, Report report, Path directory) {
         try {
             return Files.writeString(
-                    new RunDirectory(directory).getHtmlReportFile(),
-                    ReportPage.renderPage(describeRun(record, report)));
+                    new RunDirectory(directory).getHtmlReportFile(), ReportPage.renderPage(describeRun(run, report)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    static Run describeRun(RunRecord record, Report report) {
-        RunIndex index = new RunIndex(record);
+    static Run describeRun(RunIndex index, Report report) {
+        RunRecord record = index.getRecord();
         List<PlacementRequest> requests = PlacementRequest.listRequests(index);
         long startUs = HistoryLine.findTimeOriginUs(record.history()).orElse(index.getEndUs());
         List<FaultMark> faults = listFaults(record, startUs);
@@ -123,6 +123,7 @@ public final class HtmlReport {
                 report.violations().size(),
                 report.violations().stream().limit(MAX_LISTED_VIOLATIONS).toList(),
                 listSiteLoads(record),
+                report.sites(),
                 countFlows(index),
                 activity);
     }

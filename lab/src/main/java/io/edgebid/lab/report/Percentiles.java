@@ -15,7 +15,7 @@ public record Percentiles(int count, double p50, double p95, double p99, double 
                 selectRank(sorted, 100));
     }
 
-    private static double selectRank(double[] sorted, long percent) {
+    public static double selectRank(double[] sorted, long percent) {
         return sorted.length == 0 ? 0 : sorted[(int) Math.ceilDiv(sorted.length * percent, 100) - 1];
     }
 

@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param task null if the history does not describe the task
  */
-record PlacementRequest(HistoryLine line, @Nullable Submit task) {
+public record PlacementRequest(HistoryLine line, @Nullable Submit task) {
     static final String SHORTFALL_REASON = "shed_shortfall";
 
     /** Returns the requests in order of time, with one more for each task that a shed asked for but did not choose. */
-    static List<PlacementRequest> listRequests(RunIndex run) {
+    public static List<PlacementRequest> listRequests(RunIndex run) {
         List<HistoryLine> history = run.getRecord().history();
         Map<String, Iterator<Submit>> unrequestedTasksBySite = new HashMap<>();
         List<PlacementRequest> requests = new ArrayList<>();
@@ -81,32 +81,32 @@ record PlacementRequest(HistoryLine line, @Nullable Submit task) {
                 .filter(submit -> submit.atMs() == null && submit.site().equals(site));
     }
 
-    static Set<String> findSheddingSites(List<PlacementRequest> requests) {
+    public static Set<String> findSheddingSites(List<PlacementRequest> requests) {
         return requests.stream()
                 .filter(PlacementRequest::isOffload)
                 .map(PlacementRequest::getSite)
                 .collect(Collectors.toSet());
     }
 
-    boolean isOffload() {
+    public boolean isOffload() {
         return !(line.event() instanceof Submit);
     }
 
-    String getSite() {
+    public String getSite() {
         return ((Request) line.event()).site();
     }
 
-    Answer getAnswer() {
+    public Answer getAnswer() {
         return line.answer();
     }
 
     /** Requires an answer. */
-    double getWaitMs() {
+    public double getWaitMs() {
         return (requireNonNull(getAnswer().answeredUs()) - line.scheduledUs()) / 1e3;
     }
 
     /** Returns whether it was placed by negotiation instead of by local admission. */
-    boolean isPlacedRemotely() {
+    public boolean isPlacedRemotely() {
         return getAnswer().isPlaced()
                 && getAnswer().host() != null
                 && !getSite().equals(getAnswer().host());

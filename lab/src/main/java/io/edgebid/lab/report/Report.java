@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * <p>Counts cover timed submissions and offloads. Each task that a shed asked for but did not choose is a refusal with
  * the reason {@code shed_shortfall}.
  *
+ * @param penalizedWaitMs see {@link Waits}
  * @param waitOverTwoRoundTripsMs the wait of a remote placement, less two mean round trips to the winner
  * @param requestsByRoundCount how many answers took each number of rounds
  * @param backgroundMessagesPerSitePerSecond probes, load reports and lease renewals
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param holdsPerRemotePlacement the same holds, over the placements away from the origin
  * @param refusalGroups refusals by reason, priority and latency limit, with their origins and why their candidates
  *     declined
+ * @param jvmOptions each distinct set that a node had; empty for a simulation
  */
 public record Report(
         int requestCount,
@@ -31,11 +33,13 @@ public record Report(
         int unknownCount,
         double placedShare,
         Percentiles waitMs,
+        Percentiles penalizedWaitMs,
         Percentiles waitOverTwoRoundTripsMs,
         Percentiles interruptionMs,
         Breakdown serviceGapMs,
         Breakdown sourceReleaseMs,
         Breakdown timeToReadyMs,
+        LostService taskSecondsWithoutService,
         int forcedCutoverCount,
         double warmShare,
         Percentiles cityRttMs,
@@ -46,6 +50,7 @@ public record Report(
         double holdsPerRemotePlacement,
         Map<String, Long> refusalsByReason,
         List<RefusalGroup> refusalGroups,
+        List<SiteSummary> sites,
         Map<Integer, Long> requestsByRoundCount,
         PlacementQuality quality,
         MoveSummary moves,
@@ -53,8 +58,10 @@ public record Report(
         InherentLimits inherentLimits,
         int processCount,
         long clockErrorUs,
+        List<List<String>> jvmOptions,
         List<Violation> violations) {
     private static final int MAX_LISTED_VIOLATIONS = 10;
+    private static final int MAX_LISTED_ORIGINS = 3;
     private static final int LABEL_WIDTH = 15;
 
     /** Returns the main figures for a terminal, with no final line terminator. */
@@ -87,7 +94,21 @@ public record Report(
         }
         rows.put("Wait", waitMs.formatMilliseconds());
         String lineSeparator = System.lineSeparator() + " ".repeat(LABEL_WIDTH + 3);
+        if (!penalizedWaitMs.equals(waitMs)) {
+            rows.put("With penalties", penalizedWaitMs.formatMilliseconds());
+        }
+        List<SiteSummary> origins =
+                sites.stream().filter(site -> site.requestCount() > 0).toList();
+        if (origins.size() > 1) {
+            rows.put(
+                    "Slowest origins",
+                    origins.stream()
+                            .limit(MAX_LISTED_ORIGINS)
+                            .map(SiteSummary::formatOrigin)
+                            .collect(Collectors.joining(lineSeparator)));
+        }
         rows.put("Service gap", String.join(lineSeparator, serviceGapMs.formatLines()));
+        rows.put("No service", taskSecondsWithoutService.formatSummary());
         rows.put("Wait - 2 RTT", waitOverTwoRoundTripsMs.formatMilliseconds());
         rows.put("Interruption", interruptionMs.formatMilliseconds());
         rows.put("Source release", sourceReleaseMs.total().formatMilliseconds());

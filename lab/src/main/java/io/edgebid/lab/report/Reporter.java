@@ -3,7 +3,6 @@ package io.edgebid.lab.report;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.edgebid.api.json.JsonFiles;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Interval;
 import io.edgebid.lab.check.Move;
@@ -13,13 +12,13 @@ import io.edgebid.lab.check.TaskTimeline;
 import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.HistoryLine.Answer;
-import io.edgebid.lab.record.RunDirectory;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.recorder.MessageCountLine;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.Scenario;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
+import io.edgebid.lab.usage.RunUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,31 +34,26 @@ import java.util.stream.Stream;
 /** Checks a run record and computes its report. */
 public final class Reporter {
     private final RunIndex run;
+    private final RunUsage usage;
     private final List<PlacementRequest> requests;
     /** From the first timed event to the end of the run. */
     private final Interval measuredInterval;
 
-    private Reporter(RunRecord record) {
-        run = new RunIndex(record);
+    private Reporter(RunIndex run, RunUsage usage) {
+        this.run = run;
+        this.usage = usage;
         requests = PlacementRequest.listRequests(run);
-        long startUs = record.findStartUs().orElse(run.getEndUs() - Scenario.SETTLING_TIME_US);
+        long startUs = run.getRecord().findStartUs().orElse(run.getEndUs() - Scenario.SETTLING_TIME_US);
         measuredInterval = new Interval(startUs - run.getClockErrorUs(), run.getEndUs());
     }
 
-    /** Creates the report and saves it in {@code directory}. */
-    public static Report writeReport(RunRecord record, RunDirectory directory) {
-        return writeReport(record, directory, _ -> true);
-    }
-
     /** Leaves out the violations that {@code violationFilter} rejects. */
-    public static Report writeReport(RunRecord record, RunDirectory directory, Predicate<Violation> violationFilter) {
-        Report report = new Reporter(record).assembleReport(violationFilter);
-        JsonFiles.write(directory.getReportFile(), report);
-        return report;
+    public static Report createReport(RunIndex run, RunUsage usage, Predicate<Violation> violationFilter) {
+        return new Reporter(run, usage).assembleReport(violationFilter);
     }
 
     public static Report createReport(RunRecord record) {
-        return new Reporter(record).assembleReport(_ -> true);
+        return createReport(new RunIndex(record), RunUsage.NONE, _ -> true);
     }
 
     private Report assembleReport(Predicate<Violation> violationFilter) {
@@ -83,15 +77,15 @@ public final class Reporter {
         PlacementQuality quality = PlacementQuality.measureQuality(run, requests);
         List<Downtime> downtimes = Downtime.listDowntimes(run);
         ServiceTimes serviceTimes = new ServiceTimes(run, requests);
+        Waits waits = new Waits(run);
         return new Report(
                 requests.size(),
                 placedCount,
                 refusedCount,
                 requests.size() - placedCount - refusedCount,
                 quality.getPlacedShare(),
-                Percentiles.of(requests.stream()
-                        .filter(request -> request.getAnswer().answeredUs() != null)
-                        .mapToDouble(PlacementRequest::getWaitMs)),
+                Waits.measureWaits(requests),
+                waits.measurePenalizedWaits(requests),
                 Percentiles.of(remotePlacements.stream()
                         .mapToDouble(this::computeExcessWaitMs)
                         .filter(Double::isFinite)),
@@ -101,6 +95,7 @@ public final class Reporter {
                 serviceTimes.getServiceGapMs(),
                 serviceTimes.getSourceReleaseMs(),
                 serviceTimes.getTimeToReadyMs(),
+                LostService.measure(run, measuredInterval),
                 serviceTimes.getForcedCutoverCount(),
                 serviceTimes.getWarmShare(),
                 measureCityRoundTrips(),
@@ -115,6 +110,7 @@ public final class Reporter {
                         .filter(Answer::isRefused)
                         .map(answer -> requireNonNullElse(answer.reason(), "unspecified"))),
                 RefusalGroup.groupRefusals(requests),
+                SiteSummary.summarizeSites(run, requests, waits),
                 countValues(streamAnswers()
                         .filter(Answer::isDefinite)
                         .flatMap(answer -> Stream.ofNullable(answer.roundCount()))),
@@ -124,6 +120,7 @@ public final class Reporter {
                 InherentLimits.countCases(run, requests, downtimes),
                 record.metadata().processCount(),
                 run.getClockErrorUs(),
+                usage.setup().jvmOptions(),
                 Checker.findViolations(run).stream().filter(violationFilter).toList());
     }
 
@@ -169,7 +166,7 @@ public final class Reporter {
                         .sum());
     }
 
-    static <T> Map<T, Long> countValues(Stream<T> values) {
+    public static <T> Map<T, Long> countValues(Stream<T> values) {
         return values.collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()));
     }
 

@@ -31,12 +31,12 @@ class RecordAssemblerTest {
                     .toList(),
             List.of());
     private static final List<HostClock> HOSTS = List.of(
-            new HostClock("w", List.of(new NodeId("a", 0), new NodeId("b.1", 1)), 29_900, 30_100),
-            new HostClock("x", List.of(new NodeId("a", 1), new NodeId("b.1", 2)), -50_400, -49_600),
-            new HostClock("y", List.of(new NodeId("a", 2)), -10, 10),
-            new HostClock("z", List.of(new NodeId("b.1", 0)), 0, 20));
+            new HostClock("w", List.of(new NodeId("a", 0), new NodeId("b.1", 1)), 29_900, 30_100, 800),
+            new HostClock("x", List.of(new NodeId("a", 1), new NodeId("b.1", 2)), -50_400, -49_600, 800),
+            new HostClock("y", List.of(new NodeId("a", 2)), -10, 10, 800),
+            new HostClock("z", List.of(new NodeId("b.1", 0)), 0, 20, 800));
     private static final DriverRun RUN =
-            new DriverRun(CITY, List.of(), new DriverRun.Summary(3, 11_000_000, null, HOSTS));
+            new DriverRun(CITY, List.of(), new DriverRun.Summary(3, 11_000_000, null, HOSTS, List.of()));
 
     private final List<Path> recordDirectories = new ArrayList<>();
 

@@ -8,6 +8,7 @@ import static io.edgebid.lab.record.RecordBuilder.createRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.dashboard.view.Activity.Statistics;
+import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Offload;
@@ -44,6 +45,6 @@ class HtmlReportTest {
     }
 
     private HtmlReport.Run describeRun() {
-        return HtmlReport.describeRun(record.build(), Reporter.createReport(record.build()));
+        return HtmlReport.describeRun(new RunIndex(record.build()), Reporter.createReport(record.build()));
     }
 }

@@ -3,10 +3,12 @@ package io.edgebid.node.server;
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.node.config.ResolvedConfig;
 import io.edgebid.node.http.ApiServer;
+import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeSettings;
+import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.transport.LinkInterceptor;
 import io.edgebid.node.transport.Transport;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ServiceLoader;
+import java.util.function.Supplier;
 
 /** What a benchmark can add to a node. The defaults are those of production. */
 public interface NodePlugin {
@@ -52,6 +55,10 @@ public interface NodePlugin {
         return LinkInterceptor.NONE;
     }
 
+    default Disk wrapDisk(Disk disk) {
+        return disk;
+    }
+
     default NodeObserver createObserver() throws IOException {
         return new NodeObserver() {};
     }
@@ -61,5 +68,7 @@ public interface NodePlugin {
         return new NodeObserver() {};
     }
 
-    default void addRoutes(ApiServer server, NodeService service, Transport transport) {}
+    /** {@code service} is for the API's thread, and {@code statusReader} for the event loop. */
+    default void addRoutes(
+            ApiServer server, NodeService service, Supplier<NodeStatus> statusReader, Transport transport) {}
 }

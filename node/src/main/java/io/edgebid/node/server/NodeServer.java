@@ -105,7 +105,7 @@ public final class NodeServer {
         Platform platform = new Platform(
                 loop,
                 transport,
-                dataDirectory.openDisk(),
+                plugin.wrapDisk(dataDirectory.openDisk()),
                 InstantSource.system(),
                 random,
                 fatalErrorHandler,
@@ -134,7 +134,7 @@ public final class NodeServer {
                         "/v1/node",
                         (_, responder) -> bridge.readNode(this::describeNode, responder::sendJson));
         NodeMetrics.addRoute(apiServer, bridge, id, node, transport, this::describeNode);
-        plugin.addRoutes(apiServer, bridge, transport);
+        plugin.addRoutes(apiServer, bridge, node::getStatus, transport);
     }
 
     public List<String> listRoutes() {

@@ -88,7 +88,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
 
     void writeMessages(List<byte[]> messages) {
         try {
+            long startNanos = System.nanoTime();
             stream.writeMessages(messages);
+            boolean inSite = authenticatedPeer != null && authenticatedPeer.isInSite();
+            transport.getSendCounters().recordWrite(messages, inSite, System.nanoTime() - startNanos);
         } catch (SSLException e) {
             rejectPeer(PeerTls.describeFailure(e));
         }

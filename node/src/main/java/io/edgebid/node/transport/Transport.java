@@ -53,6 +53,7 @@ public final class Transport implements Network {
     private final NettyEventLoop loop;
 
     private final LinkInterceptor interceptor;
+    private final SendCounters sendCounters = new SendCounters();
     private final Consumer<String> warningLog;
     private final DialScheduler dialScheduler;
     private final DialScheduler blobDialScheduler;
@@ -242,6 +243,10 @@ public final class Transport implements Network {
         long arrivalNanos = socketNanos - Timing.subtractDrift(received.getQueueingNanos());
         loop.runTask(
                 () -> interceptor.deliverFrame(sender, received.frame(), received.sentNanos(), arrivalNanos, receiver));
+    }
+
+    public SendCounters getSendCounters() {
+        return sendCounters;
     }
 
     TlsStream.Buffers getBuffers() {
