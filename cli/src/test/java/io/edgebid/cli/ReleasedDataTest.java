@@ -30,7 +30,14 @@ class ReleasedDataTest {
     Path root;
 
     @ParameterizedTest(name = "{0}, after city init: {1}")
-    @CsvSource({"0.1.0/log.zip, false", "0.1.0/snapshot.zip, true", "0.4.0/log.zip, false", "0.4.0/snapshot.zip, true"})
+    @CsvSource({
+        "0.1.0/log.zip, false",
+        "0.1.0/snapshot.zip, true",
+        "0.4.0/log.zip, false",
+        "0.4.0/snapshot.zip, true",
+        "0.5.0/log.zip, false",
+        "0.5.0/snapshot.zip, true"
+    })
     void keepsEveryRowAndResumesEveryTask(String archiveName, boolean regenerated) throws Exception {
         try (ReleasedCity city = new ReleasedCity(root, archiveName)) {
             if (regenerated) {
