@@ -30,12 +30,10 @@ def check_delayed_answer(checker, decision):
                     "P3.not_started_without_fault", decision, checker.tasks[task_id])
     due_us = decision["answered_us"] + keeps_running * MAX_PREPARATION_US + checker.get_stop_duration_us(task_id) + ANSWER_DEADLINE_US
     has_ended = any(event["type"] in ("cancelling", *ENDED_TYPES) and parse_time_us(event) <= due_us for event in checker.events[task_id])
-    # A winner of release 0.2.0 is dropped if the state turns out to be large at the stop.
-    may_be_dropped = checker.has_large_state(task_id) and not record.is_upgraded(answer["site"], decision["sent_us"])
     may_be_replaced = keeps_running and any(
         other is not decision and other["op"] != "submit" and other["answer"]["outcome"] == "placed"
         and decision["sent_us"] <= other["answered_us"] and other["sent_us"] <= due_us for other in checker.decisions[task_id])
-    if not (has_ended or may_be_dropped or may_be_replaced) and not record.describe_faults(decision["sent_us"], due_us, sites):
+    if not (has_ended or may_be_replaced) and not record.describe_faults(decision["sent_us"], due_us, sites):
         checker.require(any(run.site == answer["site"] and decision["sent_us"] <= run.start_us <= due_us
                             for run in checker.executions[task_id]), "P3.prepared_move_late", decision, checker.executions[task_id])
 

@@ -71,18 +71,13 @@ def check_succession(checker, reports):
 def check_state_loss(checker, run, earlier, later):
     """Requires a planned stop to lose nothing, and a crash at most 10 s of work."""
     record, figures = checker.record, checker.findings.figures
-    # A host of release 0.2.0 drops a state of over 4,096 bytes, and such an origin cannot pass it on to a recovery.
     was_recovered = any(get_cause(event) == "recovery" and earlier["end_us"] <= parse_time_us(event) <= later["start_us"]
                         for event in checker.events[run.task])
-    if checker.has_large_state(run.task) and not all(
-            record.is_upgraded(site, run.start_us) for site in (run.site, *[later["origin"]] * was_recovered)):
-        return
     faults = record.describe_faults(earlier["end_us"], later["start_us"], (run.site, later["origin"]))
     if run.stop_reason in ("suspended", "shutdown") and not any(
             may_lose_report(record, fault, run, later["origin"]) for fault in record.find_faults(earlier["end_us"], later["start_us"])):
         # SIGKILL at the stop timeout can fall between a report and its checkpoint.
-        expected_count = earlier["last_count"] - bool(checker.get_stop_duration_us(run.task) >= record.summary["stop_timeout_ms"] * 1000
-                                                      or not record.is_upgraded(run.site, run.start_us))
+        expected_count = earlier["last_count"] - bool(checker.get_stop_duration_us(run.task) >= record.summary["stop_timeout_ms"] * 1000)
         checker.require(later["checkpoint_count"] >= expected_count, "process.checkpoint_lost", earlier, later, run, faults)
         figures["large_state_move_count"] = figures.get("large_state_move_count", 0) + checker.has_large_state(run.task)
     else:
@@ -91,8 +86,7 @@ def check_state_loss(checker, run, earlier, later):
         # A recovery at another site has only the origin's copy, which a witness keeps current if it reaches both sites.
         start_us = earlier["end_us"] - lost_us
         overlapping = record.find_faults(start_us, earlier["end_us"])
-        was_relayed = (len(record.city.sites) > 2 and all(record.is_upgraded(site, start_us) for site in record.city.sites)
-                       and len(overlapping) == 1 and overlapping[0]["target"] == "pair")
+        was_relayed = len(record.city.sites) > 2 and len(overlapping) == 1 and overlapping[0]["target"] == "pair"
         outage_us = sum(min(fault["end_us"], earlier["end_us"]) - max(fault["start_us"], start_us)
                         for fault in overlapping
                         if record.separates_sites(fault, later["origin"], run.site)

@@ -49,8 +49,6 @@ def parse_options():
         parser.error("--workload flood needs --executor simulated: it would start thousands of processes")
     if options.command == "live" and options.workload == "failing" and options.executor != "process":
         parser.error("--workload failing needs --executor process")
-    if options.command == "live" and options.upgrade_from and options.executor == "server":
-        parser.error("--upgrade-from excludes --executor server: earlier releases have no model servers")
     if options.command == "live" and options.weights_mib and options.executor != "server":
         parser.error("--weights-mib needs --executor server")
     return options

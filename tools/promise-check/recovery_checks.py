@@ -32,7 +32,7 @@ def check_failovers(checker):
     """Requires the other nodes of a site to answer reads, which need a leader, soon after SIGKILL to its leader."""
     record, waits_ms = checker.record, []
     for fault in record.faults:
-        if (fault["action"], fault["target"]) == ("kill", "leader") and record.is_upgraded(fault["site"], fault["start_us"]):
+        if (fault["action"], fault["target"]) == ("kill", "leader"):
             killed_us = fault["in_force_us"][0]
             for call in checker.successes["get"] + checker.successes["site"] + checker.successes["holds"]:
                 if call["site"] == fault["site"] and 0 <= call["sent_us"] - killed_us <= FAILOVER_LIMIT_US:

@@ -14,7 +14,7 @@ from health_checks import check_health
 from move_checks import check_cancels, check_delayed_answer, check_move_completion
 from policy_checks import check_policies
 from process_checks import check_processes
-from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, STEP_PERIOD_US, build_executions, compute_percentiles,
+from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles,
                      group_by, read_directory, read_json_lines)
 from recovery_checks import check_failovers, check_recoveries
 from status_checks import check_statuses
@@ -54,15 +54,6 @@ def qualify_names(value, origin=None):
             qualify_names(child, origin)
 
 
-def delete_field(value, name):
-    """Deletes the field from every object in value."""
-    if isinstance(value, dict):
-        value.pop(name, None)
-    for child in value.values() if isinstance(value, dict) else value:
-        if isinstance(child, (dict, list)):
-            delete_field(child, name)
-
-
 def list_definite_statuses(call):
     if call["op"] in INEFFECTIVE_STATUSES:
         return [INEFFECTIVE_STATUSES[call["op"]]]
@@ -84,24 +75,11 @@ class SessionRecord:
                          for site, files in self.replica_files.items()}
         for row in self.calls + self.streams:
             qualify_names(row, row["site"])
-        if any(fault["upgrade"] for fault in self.faults):
-            self._normalize_added_fields()
         qualify_names([self.reports, self.execution_files, self.replicas])
         self.logs = {path: path.read_text(errors="replace") for path in directory.glob("cluster/nodes/*/*.log")}
         self.token = (directory / "cluster/api-token").read_text().strip()
         self.ledgers = {site: [min(copies[index], key=lambda line: line["time_us"]) for index in sorted(copies)]
                         for site, copies in self.replicas.items()}
-
-    def _normalize_added_fields(self):
-        """Deletes what a node of an older release omits from the same stored answer or event, and names the cause that it lacks."""
-        delete_field(self.calls + self.streams, "shortages")
-        histories = [(call["site"], call["answer"]["events"]) for call in self.calls if (call["op"], call["status"]) == ("history", 200)]
-        for site, events in histories + [(stream["site"], stream["lines"]) for stream in self.streams]:
-            for event in events:
-                if "move" in event and not self.is_upgraded(site, parse_time_us(event)):
-                    event.pop("delay", None)
-                    if get_cause(event) == "unspecified":
-                        event["move"]["cause"] = "update"
 
     def get_events(self, site):
         steady = next(stream for stream in self.streams if (stream["site"], stream["name"]) == (site, "steady"))
@@ -227,14 +205,6 @@ class SessionChecker:
         """Returns for how long the task works after SIGTERM."""
         return min(get_stop_duration_s(self.get_behavior(task_id)) * SECOND_US, self.record.summary["stop_timeout_ms"] * 1000)
 
-    def may_lack_cutover_events(self, event):
-        """Returns whether a `placed` event can precede the stop at its source, and its origin may have an older release."""
-        source, time_us = event["move"].get("from_site"), parse_time_us(event)
-        if self.record.is_upgraded(self.tasks[event["task"]]["site"], time_us):
-            return False
-        return source and (self.can_prepare(event["task"]) or self.get_stop_duration_us(event["task"]) or self.has_large_state(event["task"])
-                           or self.record.describe_faults(time_us, time_us, (source, self.tasks[event["task"]]["site"])))
-
     def _was_in_flight(self, site, line):
         """Returns whether the ledger line follows a lost quorum, at whose start its task was being placed."""
         intervals = [(call["sent_us"], call["answered_us"]) for call in self.record.calls
@@ -294,10 +264,6 @@ class SessionChecker:
         record, waits_ms = self.record, []
         for call in record.calls:
             interval = call["sent_us"], call["answered_us"]
-            # A key keeps its 400 after the upgrade.
-            if call["op"] == "update" and call["status"] in (400, 405, 503) and not record.is_upgraded(
-                    call["site"], (self.calls_by_key[call["key"]][0] if call["status"] == 400 else call)["sent_us"]):
-                continue
             self.require(call["status"] in (503, None, *list_definite_statuses(call)), "api.status", call)
             if "disconnect_after_s" in call and call["status"] is None:
                 continue
@@ -364,9 +330,8 @@ class SessionChecker:
             self.require(self.record.describe_faults(decision["sent_us"], decision["answered_us"], city.sites),
                          "api.reason.site_unreachable", decision)
         elif answer["reason"] == "checkpoint_too_large":
-            # No session exceeds 1 MiB, so only a winner of release 0.2.0 can cause it.
-            self.require(self.has_large_state(task["id"]) and not all(self.record.is_upgraded(site, decision["sent_us"]) for site in city.sites),
-                         "api.reason.checkpoint_too_large", decision)
+            # No session exceeds 1 MiB.
+            self.require(False, "api.reason.checkpoint_too_large", decision)
         elif answer["reason"] == "no_capacity":
             self.require(not any(candidate["site"] in near_sites and candidate["reason"] in ("no_reply", "not_asked")
                                  for candidate in answer["candidates"]), "api.reason.no_capacity", near_sites, faults, answer)
@@ -495,13 +460,9 @@ class SessionChecker:
     def _measure_running_us(self, run):
         """Returns the time from readiness to the end. A node records both late or not at all, so the process's reports count too."""
         reports = self.reports_by_execution[run.task, run.fencing_token]
-        # Earlier releases do not record readiness.
-        ready_us = run.ready_us if self.record.is_upgraded(run.site, run.start_us) else run.start_us
         end_us = run.stop_us or max([run.end_us, *(report["end_us"] for report in reports)])
-        ready_us = min([ready_us, *(report["start_us"] for report in reports)])
-        # Earlier releases count the whole step in which a process became ready.
-        step_us = STEP_PERIOD_US * (self.record.has_processes and not self.record.is_upgraded(run.site, run.start_us))
-        return max(0, end_us - max(run.start_us, ready_us - step_us))
+        ready_us = min([run.ready_us, *(report["start_us"] for report in reports)])
+        return max(0, end_us - max(run.start_us, ready_us))
 
     def _find_model(self, run):
         """An update changes a task's model, which only its process reports."""

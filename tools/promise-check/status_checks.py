@@ -2,7 +2,6 @@
 
 import bisect
 import collections
-import functools
 import itertools
 import math
 
@@ -16,12 +15,11 @@ READY_DELAY_US = 2_500_000
 STATES_BY_TYPE = {"started": {"running"}, "ready": {"running"}, "not_ready": {"running", "pending"},
                   **dict.fromkeys(("placed", "handed_over", "resumed", "pending", "failed"), {"pending"}),
                   **{state: {state} for state in ("cancelling", *ENDED_TYPES)}}
-# Before release 0.4.0, no event marks the cutover of a prepared move (is_prepared), which also ends the unreachability of its source.
-Status = collections.namedtuple("Status", "states is_ready unreachable_site is_prepared", defaults=[False])
+Status = collections.namedtuple("Status", "states is_ready unreachable_site")
 NO_STATUS = Status(set(), False, None)
 
 
-def apply_event(checker, status, event):
+def apply_event(status, event):
     """Returns the status that a client who only follows the events would infer."""
     kind = event["type"]
     if kind in ("host_unreachable", "host_reachable"):
@@ -30,14 +28,11 @@ def apply_event(checker, status, event):
         return NO_STATUS  # It can follow `placed`, if the winner's hold has expired.
     if kind not in STATES_BY_TYPE:
         return status
-    if kind == "placed" and checker.may_lack_cutover_events(event):
-        return Status({"running", "pending"}, status.is_ready, status.unreachable_site, is_prepared=True)
     if kind == "placed" and event.get("delay"):
         return status
     keeps_host = (event["site"] == status.unreachable_site if kind in ("resumed", "started")
                   else kind not in ("placed", "handed_over", "pending", *ENDED_TYPES))
-    return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None,
-                  status.is_prepared and kind == "not_ready")
+    return Status(STATES_BY_TYPE[kind], kind == "ready", status.unreachable_site if keeps_host else None)
 
 
 class Timeline:
@@ -64,7 +59,7 @@ def check_statuses(checker):
                    for stream in checker.record.streams if stream["name"] == "steady"}
     for task_id, task in checker.tasks.items():
         events = checker.events[task_id]
-        timeline = Timeline(events, list(itertools.accumulate(events, functools.partial(apply_event, checker), initial=NO_STATUS)),
+        timeline = Timeline(events, list(itertools.accumulate(events, apply_event, initial=NO_STATUS)),
                             received_us[task["site"]])
         for call, view in reads[task_id]:
             check_view(checker, call, view, timeline)
@@ -76,9 +71,8 @@ def check_statuses(checker):
 
 def check_view(checker, call, view, timeline):
     is_unreachable = bool(view["host_unreachable_since"])
-    checker.require(any(view["state"] in status.states and (view["ready"] == status.is_ready or status.is_prepared and not view["ready"])
-                        and (is_unreachable == bool(status.unreachable_site) or view["state"] == "cancelling"
-                             or status.is_prepared and not is_unreachable)
+    checker.require(any(view["state"] in status.states and view["ready"] == status.is_ready
+                        and (is_unreachable == bool(status.unreachable_site) or view["state"] == "cancelling")
                         for status in timeline.list_values(call)),
                     "events.change_without_event", view, call["sent_us"], timeline.list_values(call))
     if view["state"] in ENDED_TYPES:
@@ -126,12 +120,12 @@ def check_counts(checker, site, received_us):
     counts = [collections.Counter()]
     for event in events:
         previous = statuses[event.get("task")]
-        status = statuses[event.get("task")] = apply_event(checker, previous, event)
+        status = statuses[event.get("task")] = apply_event(previous, event)
         counts.append(counts[-1].copy())
         for sign, each in ((-1, previous), (1, status)):
             is_unreachable = bool(each.unreachable_site) and "cancelling" not in each.states
             counts[-1].update(min_pending=sign * (each.states == {"pending"}), max_pending=sign * ("pending" in each.states),
-                              min_unreachable=sign * (is_unreachable and not each.is_prepared), max_unreachable=sign * is_unreachable)
+                              min_unreachable=sign * is_unreachable, max_unreachable=sign * is_unreachable)
     timeline = Timeline(events, counts, received_us)
     for call in checker.successes["site"]:
         view = call["answer"]
