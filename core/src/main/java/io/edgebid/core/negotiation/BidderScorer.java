@@ -47,7 +47,10 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         int reservedCount = countReservedSites(sites.subList(0, eligibleCount), totalRoom);
         int count = reservedCount;
         for (double room = 0;
-                count < eligibleCount && (room < spread || sites.get(count - 1).rttNanos() < radiusNanos);
+                count < eligibleCount
+                        && (room < spread
+                                || sites.get(count - 1).rttNanos() < radiusNanos
+                                || sites.get(count).rttNanos() == radiusNanos);
                 count++) {
             room += sites.get(count).getExpectedRoom();
         }
