@@ -66,8 +66,11 @@ It now waits for a notice that says that it is not needed, or for a whole worker
 **A large committee.** In a site of eight, three nodes crashed just before a SIGTERM. Four stayed, which counted as enough for fallback leases, but that committee needed five. The rule now uses the committee's own count.
 `taskIsNotKilledWhenTooFewMembersOfTheCommitteeRemain` failed before. The cost: the tasks stop although the committee would have shrunk within 3 s.
 
-**Open: a voter with a stalled disk** still sends heartbeats, so it counts as staying, and nothing is stopped. No fix was tried. The site's tolerance leaves that voter out, but also one with syncs of 0.7 s, which does keep the quorum: its tasks would be stopped needlessly.
-`taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne` is expected to fail.
+**A voter with a stalled disk** still sent heartbeats, so it counted as staying, and nothing was stopped. Its own report of a slow disk cannot decide that: syncs of 0.7 s set it too, and keep the quorum.
+A threshold alone also misses a stall that begins with the signal. So the leader lets a voter exit only once the others have synced every entry up to its release of its lease (`VoterProgress`).
+A voter that is 2 s behind no longer counts as staying, and the tasks then stop in order while the exiting voter still completes the quorum.
+The first attempt dated the release at the last tick that saw the worker stopping. An idle worker is gone between two ticks, so two of the test's four cases still failed.
+`taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne` failed before, and `shutdownBesideAVoterWithASlowDiskStopsNoTask` checks for false positives. The cost is two more ticks, 0.2 s, in each voter's shutdown.
 
 **Open: a needless stop.** If a standby of a site of five is silent for about 2 s while two voters shut down, the site's own tasks are stopped. When it returns, the voters no longer wait, and the tasks stay down until the quorum is back. No state is lost.
 No fix was tried: the leader would have to remember these stops until each task has restarted. `taskRunsOnAFallbackLeaseAfterABriefSilenceOfAStandby` is expected to fail.

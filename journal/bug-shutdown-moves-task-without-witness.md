@@ -18,7 +18,14 @@ It was a `return` task, or the city had two sites.
 A model that tested the fix paused one follower for 1 s while the other shut down. The site seemed to lose its quorum, the refusal was final, and the node's tasks were stopped unprepared.
 The refusal is now transient until that condition has lasted 1.2 s (`OriginShutdownTest.lateHeartbeatEndsNoEvacuation`). A shutdown that does end the quorum can take that much longer.
 
-## Open: a request during the shutdown
+## A request during the shutdown
 
-The same model saw that a client's offload still moves such a task (`offloadDuringAShutdownMovesNoTaskToASiteThatKillsIt`, expected to fail). No fix was built.
-A refusal there needs the same care about late heartbeats, and would not cover a move that was decided just before the signal.
+The same model saw that a client's offload still moved such a task. A refusal of the request alone would miss a move that was decided just before the signal.
+So the rule sits where a winner is tested, before the source is stopped and again after it: a remote winner is dropped while a shutdown ends the origin's quorum.
+A request gets `task_busy`. An acknowledged move stays due, and runs once the origin is back.
+
+The rule had asked whether the shutdown ends the origin's fallback leases too. That was wrong: only a leader renews a remote lease, so the end of the quorum is enough.
+
+**Tests.** `offloadDuringAShutdownMovesNoTaskToASiteThatKillsIt` and `moveThatWasPreparingBeforeAShutdownEndsAtNoSiteThatKillsTheTask`.
+
+**Cost.** A late heartbeat during a shutdown can refuse such an offload as `task_busy`, or make an acknowledged move find its winner again.

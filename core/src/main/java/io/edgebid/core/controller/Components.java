@@ -119,7 +119,7 @@ final class Components {
         host = new Host(context, supervisor);
         EventRecorder events = new EventRecorder(context, eventWriter);
         eventQueries = new EventQueries(context, eventWriter, requests);
-        origin = new Origin(context, peers, grantor, requests, events);
+        origin = new Origin(context, peers, grantor, workers.getShutdowns(), requests, events);
         moves = new MoveCoordinator(context, manager, capacity, origin, requests, workers, grantor, events);
         requestTimer = new RequestTimer(context, requests, moves, origin);
         blobs = new BlobReplicator(context, quorum, workers, peers);

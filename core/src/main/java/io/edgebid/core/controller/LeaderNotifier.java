@@ -1,6 +1,7 @@
 package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.ShutdownMonitor;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Prober;
 import io.edgebid.core.proto.Frame;
@@ -79,13 +80,11 @@ final class LeaderNotifier {
 
     /** Returns whether a node that shuts down still needs the voters, for the tasks that must stop or for their origins. */
     private boolean isQuorumNeeded() {
-        boolean stopping = components.workers.getShutdowns().isAnyStopping()
-                || !components
-                        .workers
-                        .getShutdowns()
-                        .listExecutionsEndingWithQuorum()
-                        .isEmpty();
-        if (stopping || !components.workers.getShutdowns().isAnyLeaving()) {
+        ShutdownMonitor shutdowns = components.workers.getShutdowns();
+        boolean stopping = shutdowns.isAnyStopping()
+                || shutdowns.isRemainingQuorumUnconfirmed()
+                || !shutdowns.listExecutionsEndingWithQuorum().isEmpty();
+        if (stopping || !shutdowns.isAnyLeaving()) {
             handoverStartNanos = context.getNowNanos();
             return stopping;
         }

@@ -5,7 +5,6 @@ import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
-import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.origin.RequestTable;
@@ -310,10 +309,8 @@ public final class SiteController {
         if (context.getLedger().hasFormat(Ledger.FORMAT_VERSION)) {
             return;
         }
-        // The nodes that will fill the group may have an older release, and this process may not have heard them yet.
-        boolean complete = quorum.getVoters().size()
-                >= Math.min(Site.VOTER_COUNT, context.getSite().listNodes().size());
-        int version = Math.max(Formats.RELEASE_0_5, complete ? quorum.getCommonFormatVersion() : 0);
+
+        int version = Math.max(Formats.RELEASE_0_5, quorum.getCommonFormatVersion());
         if (!context.getLedger().hasFormat(version)) {
             context.write(LedgerRecord.newBuilder().setPutFormatVersion(version));
         }

@@ -6,21 +6,29 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Which nodes have got SIGTERM, and whose leases their exit would end. */
 public final class ShutdownMonitor {
     private final LeaderContext context;
     private final Quorum quorum;
     private final WorkerLeases workers;
+    private final VoterProgress progress;
     private final Map<Integer, WorkerSession> sessionsByNode;
     /** The latest tick at which no shutdown was ending the quorum. */
     private long quorumStayingNanos = Timing.NEVER;
 
     /** The same for the quorum and the fallback leases together. */
     private long leasesStayingNanos = Timing.NEVER;
+
+    /** The first tick at which every worker that shuts down had released its lease, which writes an entry. */
+    private long releaseNanos;
+
+    private boolean released;
 
     private boolean voterExiting;
 
@@ -29,10 +37,18 @@ public final class ShutdownMonitor {
         this.context = context;
         this.quorum = quorum;
         this.workers = workers;
+        this.progress = new VoterProgress(context, quorum);
+
         this.sessionsByNode = sessionsByNode;
     }
 
     void tick() {
+        progress.tick();
+
+        if (!released) {
+            releaseNanos = context.getNowNanos();
+        }
+        released = isAnyLeaving() && !isAnyStopping();
         if (!isShutdownEndingQuorum()) {
             quorumStayingNanos = context.getNowNanos();
         }
@@ -80,8 +96,26 @@ public final class ShutdownMonitor {
 
     /** Returns whether the nodes that shut down leave no quorum, so that every guest is killed. */
     private boolean isShutdownEndingQuorum() {
+        return isAnyLeaving() && !isQuorumStaying(node -> !progress.isStalled(node));
+    }
+
+    /** Returns whether the voters that stay have yet to show that they can commit without those that shut down. */
+    public boolean isRemainingQuorumUnconfirmed() {
+        return isAnyLeaving()
+                && !isShutdownEndingQuorum()
+                && !isQuorumStaying(node -> progress.hasStoredEntriesUntil(node, releaseNanos));
+    }
+
+    private boolean isQuorumStaying(Predicate<Integer> canCommit) {
         List<Integer> voters = quorum.getVoters();
-        return countStayingNodes(voters) <= voters.size() / 2 && isAnyLeaving();
+        return countStayingNodes(voters.stream().filter(canCommit).toList()) > voters.size() / 2;
+    }
+
+    /** Returns whether this site's shutdown would end the lease of its task at another site, since no witness renews that. */
+    public boolean isShutdownEndingRemoteLease(TaskSpec spec) {
+        return (spec.getOriginLeaseRequired()
+                        || context.getDirectory().getSites().size() <= 2)
+                && isShutdownEndingQuorum();
     }
 
     /** Returns whether the tasks of {@code origin} must stop on every machine, since voters are about to exit and end their leases. */
@@ -89,11 +123,16 @@ public final class ShutdownMonitor {
         return voterExiting && hasShutdownLongBeenEndingLeases(origin);
     }
 
-    /** A late heartbeat, or a new leader's lack of reports, makes {@link #isShutdownEndingLeases} true for a moment. */
-    public boolean hasShutdownLongBeenEndingLeases(String origin) {
-        return context.getObservedAge(context.isLocal(origin) ? leasesStayingNanos : quorumStayingNanos)
-                        > WorkerLeases.REPORT_TIMEOUT
-                && isShutdownEndingLeases(origin);
+    /** A late heartbeat, or a new leader's lack of reports, makes {@link #isShutdownEndingQuorum} true for a moment. */
+    public boolean hasShutdownLongBeenEndingQuorum() {
+        return context.getObservedAge(quorumStayingNanos) > WorkerLeases.REPORT_TIMEOUT && isShutdownEndingQuorum();
+    }
+
+    private boolean hasShutdownLongBeenEndingLeases(String origin) {
+        return context.isLocal(origin)
+                ? context.getObservedAge(leasesStayingNanos) > WorkerLeases.REPORT_TIMEOUT
+                        && isShutdownEndingAllLeases()
+                : hasShutdownLongBeenEndingQuorum();
     }
 
     /** Lists the executions of the remaining nodes that the exit of those that shut down would kill. */

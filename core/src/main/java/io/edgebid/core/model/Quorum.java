@@ -10,6 +10,12 @@ public interface Quorum {
     /** Returns how many more voters may crash before the site stops committing. It is 0 unless this node leads. */
     int getFailureTolerance();
 
-    /** Returns the highest ledger format that every voter and learner has advertised; 0 while one has not. */
+    /** Returns the index of the log's last entry. It is 0 unless this node leads. */
+    long getLastIndex();
+
+    /** Returns the index up to which the voter has synced the log. It is 0 unless this node leads. */
+    long getStoredIndex(int node);
+
+    /** Returns the highest ledger format that every voter and learner has advertised; 0 while one has not, or the group lacks voters. */
     int getCommonFormatVersion();
 }

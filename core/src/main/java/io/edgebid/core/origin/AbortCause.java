@@ -19,6 +19,9 @@ record AbortCause(RefusalReason reason, String detail) {
     static final AbortCause NO_FORWARDING_UPLINK = new AbortCause(
             RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK, "the origin has no uplink left for forwarding_mbps");
 
+    static final AbortCause ORIGIN_SHUTDOWN = new AbortCause(
+            RefusalReason.REFUSAL_REASON_TASK_BUSY,
+            "the origin is shutting down, and no witness would renew the lease");
     static final AbortCause UPDATE_UNPREPARED =
             ofFailure("the update has failed to prepare before, and is not prepared yet");
     static final AbortCause LATENCY_LIMIT = ofFailure("the winner is no longer within latency_limit_ms");

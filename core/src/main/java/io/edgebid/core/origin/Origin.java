@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.ShutdownMonitor;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskTable;
@@ -55,6 +56,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             LeaderContext context,
             PeerTable peers,
             SiteLeaseGrantor leases,
+            ShutdownMonitor shutdowns,
             RequestTable requests,
             EventRecorder events) {
         this.context = context;
@@ -65,7 +67,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.results = new ResultRecorder(context, writer);
         this.stateFetches = new StateFetches(context, writer);
         this.hosts = new HostInstructor(context, peers, leases, stateFetches);
-        this.preparations = new Preparations(context, leases, hosts, forwarding, writer, events);
+        this.preparations = new Preparations(context, leases, shutdowns, hosts, forwarding, writer, events);
         this.driver = new PreparationDriver(context, hosts, preparations);
         this.tasks = context.getLedger().getTasks();
         for (TaskRecord task :

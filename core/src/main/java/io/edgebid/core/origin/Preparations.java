@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.ShutdownMonitor;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
@@ -32,16 +33,19 @@ final class Preparations {
     private final EventRecorder events;
     private final FailedWinners failedWinners;
     private final LostWinners lostWinners;
+    private final ShutdownMonitor shutdowns;
 
     Preparations(
             LeaderContext context,
             SiteLeaseGrantor leases,
+            ShutdownMonitor shutdowns,
             HostInstructor hosts,
             ForwardingUplink forwarding,
             TaskWriter writer,
             EventRecorder events) {
         this.context = context;
         this.leases = leases;
+        this.shutdowns = shutdowns;
         this.hosts = hosts;
         this.forwarding = forwarding;
         this.writer = writer;
@@ -291,6 +295,12 @@ final class Preparations {
                 > Placements.getSpecAt(task, winner).getLatencyLimitMs();
     }
 
+    /** Returns whether the winner would kill the task once this site has shut down. */
+    boolean isLeaseLossImminent(TaskRecordOrBuilder task, Placement winner) {
+        return !context.isLocal(winner.getSite())
+                && shutdowns.isShutdownEndingRemoteLease(Placements.getSpecAt(task, winner));
+    }
+
     /** Returns why the winner cannot take the task, or null if it can. */
     private @Nullable AbortCause findAbortCause(TaskRecord.Builder task) {
         Placement winner = task.getPreparation().getWinner();
@@ -301,6 +311,9 @@ final class Preparations {
             return AbortCause.LATENCY_LIMIT;
         }
 
+        if (isLeaseLossImminent(task, winner)) {
+            return AbortCause.ORIGIN_SHUTDOWN;
+        }
         return forwarding.fits(Placements.replacePlacement(task.clone(), winner))
                 ? null
                 : AbortCause.NO_FORWARDING_UPLINK;

@@ -285,6 +285,9 @@ final class Suspensions {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
 
+        if (origin.getPreparations().isLeaseLossImminent(task, winner)) {
+            return RefusalReason.REFUSAL_REASON_TASK_BUSY;
+        }
         return origin.canForward(task, winner) ? null : RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
     }
 

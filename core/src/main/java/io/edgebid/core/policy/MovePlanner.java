@@ -121,10 +121,10 @@ public final class MovePlanner {
         if (canAdvanceCutover(task, eviction.getCause()) && preparations.advanceDeadline(task, cutoverNanos)) {
             return;
         }
-        if (context.isLocal(host) && isShutdownEndingEveryLease(task)) {
+        if (context.isLocal(host) && workers.getShutdowns().isShutdownEndingRemoteLease(task.getSpec())) {
             // A final refusal ends the node's evacuation.
             refuse.accept(
-                    workers.getShutdowns().hasShutdownLongBeenEndingLeases(host)
+                    workers.getShutdowns().hasShutdownLongBeenEndingQuorum()
                             ? RefusalReason.REFUSAL_REASON_NO_CAPACITY
                             : RefusalReason.REFUSAL_REASON_TASK_BUSY);
             return;
@@ -148,13 +148,6 @@ public final class MovePlanner {
         return task.getPreparation().getSourceRunning()
                 && !(isUpdating(task)
                         && (cause == MoveCause.MOVE_CAUSE_WATERMARK || cause == MoveCause.MOVE_CAUSE_MAKE_ROOM));
-    }
-
-    /** Returns whether this site's shutdown ends the task's lease here, and no witness would renew one at another site. */
-    private boolean isShutdownEndingEveryLease(TaskRecord task) {
-        return (task.getSpec().getOriginLeaseRequired()
-                        || context.getDirectory().getSites().size() <= 2)
-                && workers.getShutdowns().isShutdownEndingLeases(context.getSiteId());
     }
 
     private static boolean isUpdating(TaskRecord task) {
@@ -198,7 +191,9 @@ public final class MovePlanner {
                             nowNanos + (move.cause() == MoveCause.MOVE_CAUSE_LATENCY ? DEGRADED_LINK_DELAY : 0));
             boolean movable = task.hasPlacement()
                     ? isMovable(task, move.cause())
-                    : !moves.isMoving(taskId) && !stateFetches.isFetching(taskId) && !isShutdownEndingEveryLease(task);
+                    : !moves.isMoving(taskId)
+                            && !stateFetches.isFetching(taskId)
+                            && !workers.getShutdowns().isShutdownEndingRemoteLease(task.getSpec());
             if (dueNanos <= nowNanos && movable && moves.getMoveCount() >= MAX_MOVE_COUNT) {
                 nextQueuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, nowNanos));
             } else if (dueNanos <= nowNanos && movable) {

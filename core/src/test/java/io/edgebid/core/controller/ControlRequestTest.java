@@ -178,6 +178,16 @@ class ControlRequestTest implements Quorum {
     }
 
     @Override
+    public long getLastIndex() {
+        return 0;
+    }
+
+    @Override
+    public long getStoredIndex(int node) {
+        return 0;
+    }
+
+    @Override
     public int getCommonFormatVersion() {
         return Ledger.FORMAT_VERSION;
     }

@@ -162,6 +162,16 @@ class RequestInboxTest implements Quorum {
     }
 
     @Override
+    public long getLastIndex() {
+        return 0;
+    }
+
+    @Override
+    public long getStoredIndex(int node) {
+        return 0;
+    }
+
+    @Override
     public int getCommonFormatVersion() {
         return Ledger.FORMAT_VERSION;
     }

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin whose shutdown ends its quorum moves its task to another site only if a witness can renew its lease there. */
 class OriginShutdownTest extends AbstractCheckpointTest {
@@ -62,9 +62,6 @@ class OriginShutdownTest extends AbstractCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: an offload does not consider that the origin is about to exit",
-            withExceptions = AssertionError.class)
     void offloadDuringAShutdownMovesNoTaskToASiteThatKillsIt() {
         stateSize = 100;
         startCity(CityFixture.builder().addSite(ORIGIN, 2, 4).addSite(HOST, 3, 4));
@@ -77,6 +74,26 @@ class OriginShutdownTest extends AbstractCheckpointTest {
         city.advanceMillis(15_000);
 
         assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).doesNotContain(Reason.LEASE_EXPIRED);
+    }
+
+    @Test
+    void moveThatWasPreparingBeforeAShutdownEndsAtNoSiteThatKillsTheTask() {
+        stateSize = 100;
+        startCity(CityFixture.builder().addSite(ORIGIN, 2, 4).addSite(HOST, 3, 4));
+        city.getNode(ORIGIN, 1).getProcessModel().setStopNanos(Timing.fromMillis(3000));
+        city.submitPinnedTask(ORIGIN, createTask(TASK), 1);
+        city.advanceMillis(6000);
+        assertThat(city.offloadTask(ORIGIN, TASK).getPreparing()).isTrue();
+
+        city.getNode(ORIGIN, 0).shutDown();
+        city.advanceMillis(15_000);
+        city.getNode(ORIGIN, 0).restart(DiskState.INTACT);
+        city.advanceMillis(15_000);
+
+        assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).doesNotContain(Reason.LEASE_EXPIRED);
+        assertNoStateLost(TASK);
+        // The acknowledged move is not dropped.
+        assertThat(city.listRunningSites(TASK)).containsExactly(HOST);
     }
 
     private void restartMachineWithTask(int nodeCount, boolean hasWitness, boolean originLeaseRequired) {

@@ -225,16 +225,28 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertTaskContinuesAfterRestart();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a voter with a stalled disk counts as staying",
-            withExceptions = AssertionError.class)
-    void taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne() {
-        startTaskOnVoter(3, 0);
-        voters.get(2).stallDisk(Timing.fromMillis(10_000));
+    @ParameterizedTest
+    @CsvSource({"1, 700", "0, 700", "1, 350"})
+    void shutdownBesideAVoterWithASlowDiskStopsNoTask(int leavingIndex, int syncMillis) {
+        startTaskOnVoter(3, 2);
+        city.delaySyncs(voters.get(2), syncMillis);
         city.advanceMillis(2000);
 
-        shutDown(voters.get(1));
+        shutDown(voters.get(leavingIndex));
+        city.advanceMillis(10_000);
+
+        assertThat(city.listExecutions(TASK)).hasSize(1);
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 2000", "0, 1, 0", "1, 0, 2000", "1, 0, 0"})
+    void taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne(int voterIndex, int leavingIndex, int delayMillis) {
+        startTaskOnVoter(3, voterIndex);
+        voters.get(2).stallDisk(Timing.fromMillis(10_000));
+        city.advanceMillis(delayMillis);
+
+        shutDown(voters.get(leavingIndex));
         city.advanceMillis(5000);
 
         assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).doesNotContain(Reason.LEASE_EXPIRED);

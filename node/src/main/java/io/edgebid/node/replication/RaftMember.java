@@ -375,6 +375,23 @@ final class RaftMember {
         return getState().leaderState().getFollowerState(follower).matchIndex();
     }
 
+    long getLastIndex() {
+        return isRaftLeader() ? getState().log().lastLogOrSnapshotIndex() : 0;
+    }
+
+    long getStoredIndex(int voter) {
+        if (!isRaftLeader()) {
+            return 0;
+        }
+        return voter == local.getId().index()
+                ? local.getStore().getSavedIndex()
+                : listOtherVoters().stream()
+                        .filter(other -> other.node() == voter)
+                        .mapToLong(this::getMatchIndex)
+                        .max()
+                        .orElse(0);
+    }
+
     boolean hasLeader() {
         return isRaftLeader() || !node.isLeaderHeartbeatTimeoutElapsed();
     }

@@ -291,9 +291,24 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public long getLastIndex() {
+        RaftMember member = local.getMember();
+        return member == null ? 0 : member.getLastIndex();
+    }
+
+    @Override
+    public long getStoredIndex(int node) {
+        RaftMember member = local.getMember();
+        return member == null ? 0 : member.getStoredIndex(node);
+    }
+
+    @Override
     public int getCommonFormatVersion() {
         RaftMember member = local.getMember();
-        if (member == null) {
+        // The nodes that will fill the group may have an older release, and this process may not have heard them yet.
+        if (member == null
+                || member.getState().votingMemberCount()
+                        < Math.min(Site.VOTER_COUNT, local.getOtherNodes().size() + 1)) {
             return 0;
         }
         return member.getState().remoteMembers().stream()
