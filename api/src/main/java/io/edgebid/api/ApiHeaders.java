@@ -10,8 +10,5 @@ public final class ApiHeaders {
     /** Response: whether the responding node leads its site. */
     public static final String LEADER = "Edgebid-Leader";
 
-    /** Response: {@code true} while the responding node is short of processor time, and otherwise absent. */
-    public static final String BUSY = "Edgebid-Busy";
-
     private ApiHeaders() {}
 }

@@ -361,7 +361,7 @@ class ClientCommandTest implements NodeService {
 
     @Override
     public NodeStatus getStatus() {
-        return new NodeStatus(null, true, true, false);
+        return new NodeStatus(null, true, true);
     }
 
     @Override

@@ -48,7 +48,6 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP/2 connection, which carries all requests to its node. Confined to one event loop. */
 final class Http2Session extends Http2EventAdapter {
     private static final AsciiString LEADER_HEADER = toHeaderName(ApiHeaders.LEADER);
-    private static final AsciiString BUSY_HEADER = toHeaderName(ApiHeaders.BUSY);
     private static final AsciiString SENT_HEADER = toHeaderName(ApiHeaders.SENT_MS);
     private static final int RECEIVE_WINDOW_BYTES = 16 << 20;
     private static final int MAX_REQUESTS_PER_FLUSH = 32;
@@ -85,7 +84,6 @@ final class Http2Session extends Http2EventAdapter {
         long writeNanos;
         int status;
         boolean leader;
-        boolean busy;
 
         Exchange(Supplier<@Nullable Request> requestFactory, Promise<Response> response) {
             this.requestFactory = requestFactory;
@@ -191,7 +189,6 @@ final class Http2Session extends Http2EventAdapter {
         if (headers.status() != null) {
             exchange.status = AsciiString.of(headers.status()).parseInt();
             exchange.leader = headers.contains(LEADER_HEADER, "true");
-            exchange.busy = headers.contains(BUSY_HEADER, "true");
         }
         if (endOfStream) {
             finishExchange(streamId, exchange);
@@ -271,7 +268,7 @@ final class Http2Session extends Http2EventAdapter {
         reused = true;
         deliveredNanos = Math.max(deliveredNanos, exchange.writeNanos);
         exchange.response.trySuccess(
-                new Response(exchange.status, exchange.leader, exchange.busy, exchange.body.toByteArray()));
+                new Response(exchange.status, exchange.leader, exchange.body.toByteArray()));
     }
 
     /**

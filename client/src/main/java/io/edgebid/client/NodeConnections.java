@@ -38,7 +38,7 @@ final class NodeConnections {
     private static final int PREFACE_TIMEOUT_MS = 10_000;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-    record Response(int status, boolean leader, boolean busy, byte[] body) {}
+    record Response(int status, boolean leader, byte[] body) {}
 
     /** A reused connection failed, which does not show that the node is down: its host may have rebooted since. */
     static final class StaleConnectionException extends IOException {
@@ -252,7 +252,6 @@ final class NodeConnections {
             response.trySuccess(new Response(
                     message.status().code(),
                     Boolean.parseBoolean(message.headers().get(ApiHeaders.LEADER)),
-                    Boolean.parseBoolean(message.headers().get(ApiHeaders.BUSY)),
                     ByteBufUtil.getBytes(message.content())));
         }
 

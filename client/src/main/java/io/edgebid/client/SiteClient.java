@@ -3,7 +3,6 @@ package io.edgebid.client;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
-import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiLimits;
@@ -56,8 +55,6 @@ import org.jspecify.annotations.Nullable;
  * call with it. Futures complete on a thread of the transport, which their callbacks must not block.
  */
 public final class SiteClient {
-    private static final String OVERLOADED = "overloaded";
-
     private final SiteConnections site;
     private final String authorization;
     private final String keyPrefix = UUID.randomUUID() + "-";
@@ -89,10 +86,8 @@ public final class SiteClient {
         return result;
     }
 
-    /** While the site is saturated, this client may refuse the call as {@code overloaded} without sending it. */
     public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task) {
-        return requestThrottledPlacement(
-                task.id(), requireNonNullElse(task.priority(), TaskSubmission.DEFAULT_PRIORITY), "/v1/tasks", task);
+        return submitTask(task, generateKey());
     }
 
     public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task, String idempotencyKey) {
@@ -118,10 +113,8 @@ public final class SiteClient {
         return callLeader(POST, "/v1/dry-run", task, generateKey(), DryRunAnswer.class);
     }
 
-    /** Throttled like {@link #submitTask(TaskSubmission)}, with the default priority. */
     public CompletableFuture<PlacementAnswer> offloadTask(String taskId) {
-        return requestThrottledPlacement(
-                taskId, TaskSubmission.DEFAULT_PRIORITY, formatTaskTarget(taskId, "/offload"), null);
+        return offloadTask(taskId, generateKey());
     }
 
     public CompletableFuture<PlacementAnswer> offloadTask(String taskId, String idempotencyKey) {
@@ -174,7 +167,6 @@ public final class SiteClient {
     }
 
     public CompletableFuture<TaskStatus> cancelTask(String taskId, String idempotencyKey) {
-        flushThrottledRequests(taskId);
         return callLeader(DELETE, formatTaskTarget(taskId, ""), null, idempotencyKey, TaskStatus.class);
     }
 
@@ -313,28 +305,7 @@ public final class SiteClient {
 
     private CompletableFuture<PlacementAnswer> requestPlacement(
             HttpMethod method, String taskId, String target, @Nullable Object body, String idempotencyKey) {
-        flushThrottledRequests(taskId);
         return convertUnknownOutcome(taskId, callLeader(method, target, body, idempotencyKey, PlacementAnswer.class));
-    }
-
-    /** Only for a generated key. A caller's key may repeat an earlier request, whose answer only the site knows. */
-    private CompletableFuture<PlacementAnswer> requestThrottledPlacement(
-            String taskId, int priority, String target, @Nullable Object body) {
-        CompletableFuture<PlacementAnswer> result = new CompletableFuture<>();
-        CallExecution<PlacementAnswer> execution = new CallExecution<>(
-                createCall(POST, target, body, generateKey(), PlacementAnswer.class, RetryPolicy.FAILOVER),
-                site,
-                result);
-        site.loop.execute(() -> execution.startThrottled(
-                taskId,
-                priority,
-                PlacementAnswer.createRefused(taskId, 0, OVERLOADED, null, List.of()),
-                answer -> !OVERLOADED.equals(answer.reason())));
-        return convertUnknownOutcome(taskId, result);
-    }
-
-    private void flushThrottledRequests(String taskId) {
-        site.loop.execute(() -> site.throttle.flushRequests(taskId));
     }
 
     private static CompletableFuture<PlacementAnswer> convertUnknownOutcome(

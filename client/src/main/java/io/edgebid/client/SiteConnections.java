@@ -14,7 +14,6 @@ final class SiteConnections implements FailureDetector.Environment {
     final List<NodeConnections> nodes;
     final NodeSelector selector;
     final FailureDetector detector;
-    final RequestThrottle throttle;
 
     private final Consumer<Runnable> leaderQuery;
 
@@ -25,7 +24,6 @@ final class SiteConnections implements FailureDetector.Environment {
         loop = transport.assignEventLoop();
         selector = new NodeSelector(nodeCount, System.nanoTime());
         detector = new FailureDetector(nodeCount, selector, this);
-        throttle = new RequestThrottle(this);
         SiteAuthority authority = access.nodeUrls().stream().anyMatch(SiteAccess::isEncrypted)
                 ? new SiteAuthority(access, transport.getHandshakeExecutor())
                 : null;
@@ -48,16 +46,6 @@ final class SiteConnections implements FailureDetector.Environment {
     public Runnable schedule(long delayNanos, Runnable action) {
         Future<?> timer = loop.schedule(action, delayNanos, NANOSECONDS);
         return () -> timer.cancel(false);
-    }
-
-    @Override
-    public void onLatePing() {
-        throttle.recordBusy();
-    }
-
-    @Override
-    public boolean isSaturated() {
-        return throttle.isLimiting();
     }
 
     @Override

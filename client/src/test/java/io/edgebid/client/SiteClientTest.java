@@ -78,27 +78,18 @@ class SiteClientTest {
     }
 
     @Test
-    void refusesOnlyCallsWithoutAKeyWhileTheSiteIsBusy() throws Exception {
-        SiteClient busyClient = createClient(first.getUrl());
-        var report = busyClient.offloadTask("report");
-        HttpExchange exchange = first.takeRequest();
-        exchange.getResponseHeaders().add(ApiHeaders.BUSY, "true");
-        StubNode.sendResponse(exchange, PLACED, true);
-        report.join();
-        // At least 5 ms apart, 40 calls use up the burst allowance.
-        for (int index = 0; index < RequestThrottle.MIN_OPEN_COUNT + 42; index++) {
-            var _ = busyClient.offloadTask("open-" + index);
+    void sendsEveryCallToASiteThatIsSlowToAnswer() throws Exception {
+        SiteClient singleNodeClient = createClient(first.getUrl());
+        for (int index = 0; index < 66; index++) {
+            var _ = singleNodeClient.offloadTask("open-" + index);
+            first.takeRequest();
             Thread.sleep(5);
         }
 
-        var keyed = busyClient.offloadTask("keyed", "key");
-        PlacementAnswer throttled = busyClient.offloadTask("throttled").join();
+        var answer = singleNodeClient.offloadTask("last");
+        first.answerRequest(PLACED);
 
-        assertThat(throttled).isEqualTo(PlacementAnswer.createRefused("throttled", 0, "overloaded", null, List.of()));
-        assertThat(keyed.join().outcome()).isEqualTo(Outcome.UNKNOWN);
-        while (first.countUnreadRequests() > 0) {
-            assertThat(first.takeRequest().getRequestURI().getPath()).doesNotContain("throttled");
-        }
+        assertThat(answer.join().outcome()).isEqualTo(Outcome.PLACED);
     }
 
     @Test

@@ -35,7 +35,7 @@ import java.util.function.Consumer;
 
 /** One node: a disk that lasts, and the successive processes that run the production {@link Node} on it. */
 public final class SimulatedNode {
-    private static final NodeStatus DEAD_STATUS = new NodeStatus(NodeHealth.Reason.NO_LEADER, false, false, false);
+    private static final NodeStatus DEAD_STATUS = new NodeStatus(NodeHealth.Reason.NO_LEADER, false, false);
     private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
     private static final long MAX_BOOT_DELAY_NANOS = Timing.fromMillis(500);
 

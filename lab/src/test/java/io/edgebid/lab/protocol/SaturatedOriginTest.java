@@ -61,22 +61,6 @@ class SaturatedOriginTest extends AbstractProtocolTest {
     }
 
     @Test
-    void reportsBusyBeforeItIsSaturated() {
-        SimulatedNode leader = city.getLeader(ORIGIN);
-        assertThat(leader.getStatus().busy()).isFalse();
-
-        // No timer runs 4 ms late.
-        for (int pauseCount = 0; pauseCount < 1000; pauseCount++) {
-            leader.pause();
-            city.advanceMillis(3.9);
-            leader.resume();
-            city.advanceMillis(0.04);
-        }
-
-        assertThat(leader.getStatus().busy()).isTrue();
-    }
-
-    @Test
     void placesTheTaskIfTheHandoverStillFits() {
         assertPlaced(submitWithDelayedBid(400, /* saturated= */ true), HOST);
     }

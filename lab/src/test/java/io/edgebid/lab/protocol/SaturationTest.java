@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * A site whose nodes need 10 ms of processor time for each change of capacity, and a client without a throttle. A refusal
+ * A site whose nodes need 10 ms of processor time for each change of capacity. A refusal
  * is free, so a site that refused the excess would answer in time at any rate.
  */
 class SaturationTest extends AbstractCheckpointTest {

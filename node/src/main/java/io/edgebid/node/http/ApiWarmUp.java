@@ -119,7 +119,7 @@ final class ApiWarmUp implements NodeService {
 
     @Override
     public NodeStatus getStatus() {
-        return new NodeStatus(null, true, true, true);
+        return new NodeStatus(null, true, true);
     }
 
     @Override

@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 public final class Responder {
     private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
     private static final AsciiString LEADER_HEADER = AsciiString.cached(ApiHeaders.LEADER);
-    private static final AsciiString BUSY_HEADER = AsciiString.cached(ApiHeaders.BUSY);
     private static final AsciiString TRUE = AsciiString.cached("true");
     private static final AsciiString FALSE = AsciiString.cached("false");
 
@@ -85,9 +84,6 @@ public final class Responder {
         server.getRouter().getObserver().onResponse(status.code());
         writer.setHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
         writer.setHeader(LEADER_HEADER, server.getStatus().leader() ? TRUE : FALSE);
-        if (server.getStatus().busy()) {
-            writer.setHeader(BUSY_HEADER, TRUE);
-        }
         writer.setHeader(HttpHeaderNames.DATE, HttpDate.getCurrentText());
     }
 }

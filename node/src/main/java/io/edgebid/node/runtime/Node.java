@@ -278,7 +278,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         // A new voter is a whole copy of its site, as a backup needs, only once it has the blobs too.
         blobsCopied = log.isVoter() && (blobsCopied || blobs.hasBlobs(replica.viewBlobs(/* current= */ true)));
         return new NodeStatus(
-                lifecycle.findNotReadyReason(blobsCopied), leadership != null, blobsCopied, schedulingDelay.isBusy());
+                lifecycle.findNotReadyReason(blobsCopied), leadership != null, blobsCopied);
     }
 
     /** Calls {@code onMeasured} at once if this node leads its site, and otherwise never. */

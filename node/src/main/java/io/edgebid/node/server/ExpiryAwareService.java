@@ -16,7 +16,7 @@ record ExpiryAwareService(NodeService node, BooleanSupplier isExpired) implement
     public NodeStatus getStatus() {
         NodeStatus status = node.getStatus();
         return isExpired.getAsBoolean()
-                ? new NodeStatus(Reason.CERTIFICATE_EXPIRED, status.leader(), status.voter(), status.busy())
+                ? new NodeStatus(Reason.CERTIFICATE_EXPIRED, status.leader(), status.voter())
                 : status;
     }
 

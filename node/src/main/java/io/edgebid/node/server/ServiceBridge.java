@@ -20,7 +20,7 @@ final class ServiceBridge implements NodeService {
     private final LoopMailbox toNode;
     private final LoopMailbox toApi;
     /** As of the node's latest result. Confined to the API's loop. */
-    private NodeStatus status = new NodeStatus(Reason.NO_LEADER, false, false, false);
+    private NodeStatus status = new NodeStatus(Reason.NO_LEADER, false, false);
 
     ServiceBridge(NodeService node, EventLoop nodeLoop, EventLoop apiLoop) {
         this.node = node;

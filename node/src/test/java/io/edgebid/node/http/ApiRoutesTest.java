@@ -49,13 +49,6 @@ class ApiRoutesTest {
     private final TestServer server = new TestServer(ApiServer.Limits.DEFAULT);
 
     @Test
-    void reportsAShortageOfProcessorTime() throws Exception {
-        server.status = new NodeStatus(null, true, true, /* busy= */ true);
-
-        assertThat(server.sendRequest("GET /livez", "").headers()).containsEntry("Edgebid-Busy", "true");
-    }
-
-    @Test
     void rejectsParametersOverTheLimitInBytes() throws IOException {
         rejectsInvalidSubmission(
                 "1.5", "1, \"parameters\": \"" + "\\u00e9".repeat(513) + "\"", "parameters must have 0 to 1024 bytes");
@@ -79,7 +72,7 @@ class ApiRoutesTest {
         assertThat(response.body()).isEqualTo("""
                 {"id":"gate-7","outcome":"placed","started":true,"site":"b","machine":0,"fencing_token":9,\
                 "rtt_ms":4.5,"round_count":1}""");
-        assertThat(response.headers()).containsEntry("Edgebid-Leader", "true").doesNotContainKey("Edgebid-Busy");
+        assertThat(response.headers()).containsEntry("Edgebid-Leader", "true");
         ClientRequest request = server.requests.getFirst();
         assertThat(request.getIdempotencyKey()).isEqualTo("key 1");
         assertThat(request.getAgeNanos()).isGreaterThanOrEqualTo(300_000_000);
@@ -248,7 +241,7 @@ class ApiRoutesTest {
     @Test
     void distinguishesLivenessFromReadiness() throws IOException {
         assertThat(server.sendRequest("GET /readyz", "").status()).isEqualTo(200);
-        server.status = new NodeStatus(NodeHealth.Reason.NO_LEADER, false, true, false);
+        server.status = new NodeStatus(NodeHealth.Reason.NO_LEADER, false, true);
         assertThat(server.sendRequest("GET /readyz", "").status()).isEqualTo(503);
         assertThat(server.sendRequest("GET /livez", "").status()).isEqualTo(200);
     }

@@ -43,7 +43,7 @@ final class TestServer implements NodeService, AutoCloseable {
     volatile Function<ClientRequest, ClientReply.Builder> replyFactory = request -> ClientReply.newBuilder()
             .setAnswer(Answer.newBuilder().setTaskId(request.getOffloadTaskId()).setOutcome(Outcome.OUTCOME_PLACED));
     volatile long firstReplyDelayMs;
-    volatile NodeStatus status = new NodeStatus(null, true, true, false);
+    volatile NodeStatus status = new NodeStatus(null, true, true);
     volatile RecoveryResult recoveryResult;
 
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(

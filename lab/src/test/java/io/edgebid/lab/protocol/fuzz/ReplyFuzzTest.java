@@ -101,7 +101,7 @@ class ReplyFuzzTest implements NodeService {
 
     @Override
     public NodeStatus getStatus() {
-        return new NodeStatus(null, true, true, false);
+        return new NodeStatus(null, true, true);
     }
 
     @Override
