@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +70,7 @@ public final class CachePlanner {
         List<Reservation> holds = reservations.listHolds();
         for (int count = 0; count < Math.min(reloadPaidNanos.length, MAX_MACHINES_PER_ROUND); count++) {
             if (workers.isAvailable(nextMachine)) {
-                planMachine(nextMachine, listTasks(nextMachine, holds), values);
+                planMachine(nextMachine, holds, values);
             }
             nextMachine = (nextMachine + 1) % reloadPaidNanos.length;
         }
@@ -84,23 +82,23 @@ public final class CachePlanner {
         List<Reservation> holds = null;
         for (int machine : workers.getCommands().takeAssignedMachines()) {
             // A hold can only make a copy required, so this settles most cases.
-            if (computeSpareMib(machine, listTasks(machine, List.of())) < 0) {
+            if (computeSpareMib(machine, listUnusedCopies(machine, List.of())) < 0) {
                 values = values == null ? new CacheValues(context, table) : values;
                 holds = holds == null ? reservations.listHolds() : holds;
-                evictExcess(machine, listTasks(machine, holds), values);
+                evictExcess(machine, listUnusedCopies(machine, holds), values);
             }
         }
     }
 
-    private void planMachine(int machine, List<Reservation> tasks, CacheValues values) {
-        evictExcess(machine, tasks, values);
+    private void planMachine(int machine, List<Reservation> holds, CacheValues values) {
+        evictExcess(machine, listUnusedCopies(machine, holds), values);
         List<ModelCopy> copies = table.viewCopies(machine);
         if (!isCaching(machine)
                 || copies.size() >= Models.MAX_CACHED_COUNT
                 || copies.stream().filter(copy -> !copy.loaded()).count() >= MAX_CONCURRENT_LOAD_COUNT) {
             return;
         }
-        Replacement best = findBestReplacement(machine, tasks, values);
+        Replacement best = findBestReplacement(machine, listUnusedCopies(machine, holds), values);
         if (best != null) {
             dropCopies(machine, best.victims(), values);
             values.account(machine, table.loadModel(machine, best.model(), best.deviceIds(), best.memoryMib()), 1);
@@ -109,9 +107,9 @@ public final class CachePlanner {
     }
 
     /** Returns the load that gains most per MiB, or null if none is worth its victims. */
-    private @Nullable Replacement findBestReplacement(int machine, List<Reservation> tasks, CacheValues values) {
-        long spareMib = computeSpareMib(machine, tasks);
-        List<IdleCopy> idle = listIdleCopies(machine, tasks, values);
+    private @Nullable Replacement findBestReplacement(int machine, List<ModelCopy> unused, CacheValues values) {
+        long spareMib = computeSpareMib(machine, unused);
+        List<IdleCopy> idle = listIdleCopies(machine, unused, values);
         long limitMib = computeLimitMib(machine);
         Replacement best = null;
         double bestGainPerMib = 0;
@@ -145,12 +143,12 @@ public final class CachePlanner {
                 + (long) (RELOAD_PERIOD * Math.max(share, 1.0 / Models.MAX_CACHED_COUNT));
     }
 
-    private void evictExcess(int machine, List<Reservation> tasks, CacheValues values) {
-        long excessMib = -computeSpareMib(machine, tasks);
+    private void evictExcess(int machine, List<ModelCopy> unused, CacheValues values) {
+        long excessMib = -computeSpareMib(machine, unused);
         if (!isCaching(machine)) {
-            dropCopies(machine, listIdleCopies(machine, tasks, values), values);
+            dropCopies(machine, listIdleCopies(machine, unused, values), values);
         } else if (excessMib > 0) {
-            dropCopies(machine, chooseVictims(listIdleCopies(machine, tasks, values), excessMib), values);
+            dropCopies(machine, chooseVictims(listIdleCopies(machine, unused, values), excessMib), values);
         }
     }
 
@@ -178,9 +176,9 @@ public final class CachePlanner {
     }
 
     /** Lists them by value per MiB, the lowest first. */
-    private List<IdleCopy> listIdleCopies(int machine, List<Reservation> tasks, CacheValues values) {
+    private List<IdleCopy> listIdleCopies(int machine, List<ModelCopy> unused, CacheValues values) {
         List<IdleCopy> idle = new ArrayList<>();
-        for (ModelCopy copy : listUnusedCopies(machine, tasks)) {
+        for (ModelCopy copy : unused) {
             idle.add(new IdleCopy(copy, values.computeLoss(machine, copy)));
         }
         idle.sort(Comparator.comparingDouble(IdleCopy::getValuePerMib));
@@ -188,9 +186,9 @@ public final class CachePlanner {
     }
 
     /** Returns the memory that further idle copies may take, which is negative if the present ones take too much. */
-    private long computeSpareMib(int machine, List<Reservation> tasks) {
+    private long computeSpareMib(int machine, List<ModelCopy> unused) {
         long spareMib = computeLimitMib(machine);
-        for (ModelCopy copy : listUnusedCopies(machine, tasks)) {
+        for (ModelCopy copy : unused) {
             spareMib -= copy.memoryMib();
         }
         return spareMib;
@@ -206,26 +204,20 @@ public final class CachePlanner {
         return context.getSite().policy().resolveCacheFraction() > 0 && table.isUsable(machine);
     }
 
-    /** Lists the machine's commitments, and those of {@code holds} that are on it. */
-    private List<Reservation> listTasks(int machine, List<Reservation> holds) {
-        List<Reservation> tasks = new ArrayList<>(reservations.listHostedOnMachine(machine));
-        for (Reservation hold : holds) {
-            if (hold.getMachine() == machine) {
-                tasks.add(hold);
+    /** Lists the copies that neither a commitment nor one of {@code holds} uses. It reads only as many tasks as it must. */
+    private List<ModelCopy> listUnusedCopies(int machine, List<Reservation> holds) {
+        List<ModelCopy> unused = new ArrayList<>(table.viewCopies(machine));
+        for (Iterable<Reservation> tasks : List.of(reservations.viewHostedOnMachine(machine), holds)) {
+            for (Reservation task : tasks) {
+                if (unused.isEmpty()) {
+                    return unused;
+                }
+                if (task.getMachine() == machine) {
+                    unused.removeIf(copy -> copy.model().equals(task.getSpec().getModel())
+                            && copy.servesDevices(task.getDeviceIdsList()));
+                }
             }
         }
-        return tasks;
-    }
-
-    private List<ModelCopy> listUnusedCopies(int machine, List<Reservation> tasks) {
-        if (table.viewCopies(machine).isEmpty()) {
-            return List.of();
-        }
-        Map<String, List<Reservation>> tasksByModel = tasks.stream()
-                .collect(Collectors.groupingBy(task -> task.getSpec().getModel()));
-        return table.viewCopies(machine).stream()
-                .filter(copy -> tasksByModel.getOrDefault(copy.model(), List.of()).stream()
-                        .noneMatch(task -> copy.servesDevices(task.getDeviceIdsList())))
-                .toList();
+        return unused;
     }
 }

@@ -47,7 +47,7 @@ final class ExecutionRecorder {
         if (progress == null) {
             return;
         }
-        executions.putProgress(progress);
+        executions.putProgress(reservation, progress);
         FailureHistory failures = health.recordProgress(reservation, progress);
         boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), reservation.getCheckpoint());
         boolean failuresChanged = !failures.equals(reservation.getFailures());

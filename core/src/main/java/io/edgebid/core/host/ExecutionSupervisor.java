@@ -114,6 +114,9 @@ public final class ExecutionSupervisor {
     public void handleWorkerReport(int node, WorkerReport report) {
         if (workers.handleReport(node, report)) {
             handleStatuses(node, report);
+            if (report.hasExecutionDigest()) {
+                commands.setDigestMatched(node, executions.checkDigest(node, report.getExecutionDigest()));
+            }
             preparations.handleReport(node, report.getPreparationsList());
         }
         if (report.getLeaseReleased()) {

@@ -1,11 +1,13 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.ExecutionDigests;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /** What this leader has heard about the executions that its ledger names. A later leader hears it again. */
 final class ExecutionTable {
+    /** The executions of one worker. */
+    private static final class NodeDigest {
+        long digest;
+        /** When the worker last confirmed all of them. */
+        long matchedNanos = Timing.NEVER;
+    }
+
+    private record Observation(NodeDigest node, long timeNanos) {}
+
     private final LeaderContext context;
     /** Every execution of an earlier leader has a lower id. */
     private final long firstOwnId;
 
     private final Map<Long, ExecutionProgress> progressById = new HashMap<>();
-    private final Map<Long, Long> observedNanosById = new HashMap<>();
+    private final Map<Long, Observation> observationsById = new LinkedHashMap<>();
+    private final Map<Integer, NodeDigest> digestsByNode = new HashMap<>();
     private final Set<Long> reobservedIds = new LinkedHashSet<>();
     /** A later leader restarts what it finds stopped, and the origin asks again if it still needs to. */
     private final Set<Long> suspendingIds = new LinkedHashSet<>();
@@ -37,23 +49,60 @@ final class ExecutionTable {
         return progressById.get(reservation.getExecutionId());
     }
 
-    void putProgress(ExecutionProgress progress) {
+    void putProgress(Reservation reservation, ExecutionProgress progress) {
         long executionId = progress.status().getExecutionId();
-        progressById.put(executionId, progress);
+        NodeDigest node = getDigest(reservation);
+        node.digest += computeHash(progress) - computeHash(progressById.put(executionId, progress));
         if (isUnobserved(executionId)) {
-            if (context.getObservedAge(Timing.NEVER) < Timing.REPLY_TIMEOUT) {
-                // The report may have waited in a socket for the whole pause.
+            if (isJustResumed()) {
                 return;
             }
             reobservedIds.add(executionId);
         }
-        observedNanosById.put(executionId, context.getNowNanos());
+        observationsById.put(executionId, new Observation(node, context.getNowNanos()));
+    }
+
+    /** Returns whether the worker's digest agrees with this table, and so stands for a status of each of its executions. */
+    boolean checkDigest(int nodeIndex, long digest) {
+        NodeDigest node = digestsByNode.computeIfAbsent(nodeIndex, _ -> new NodeDigest());
+        if (node.digest != digest) {
+            return false;
+        }
+        if (context.getAge(node.matchedNanos) >= Timing.READINESS_TIMEOUT) {
+            if (isJustResumed()) {
+                return true;
+            }
+            observationsById.forEach((executionId, observation) -> {
+                if (observation.node().equals(node) && isUnobserved(executionId)) {
+                    reobservedIds.add(executionId);
+                }
+            });
+        }
+        node.matchedNanos = context.getNowNanos();
+        return true;
     }
 
     /** Returns whether the execution's progress is too old to tell that it still runs, as after a pause of the site. */
     boolean isUnobserved(long executionId) {
-        return context.getAge(observedNanosById.getOrDefault(executionId, context.getNowNanos()))
-                >= Timing.READINESS_TIMEOUT;
+        Observation observation = observationsById.get(executionId);
+        return observation != null
+                && context.getAge(Math.max(observation.timeNanos(), observation.node().matchedNanos))
+                        >= Timing.READINESS_TIMEOUT;
+    }
+
+    /** A report may then have waited in a socket for the whole pause. */
+    private boolean isJustResumed() {
+        return context.getObservedAge(Timing.NEVER) < Timing.REPLY_TIMEOUT;
+    }
+
+    private NodeDigest getDigest(Reservation reservation) {
+        int nodeIndex =
+                context.getSite().machines().get(reservation.getMachine()).node();
+        return digestsByNode.computeIfAbsent(nodeIndex, _ -> new NodeDigest());
+    }
+
+    private static long computeHash(@Nullable ExecutionProgress progress) {
+        return progress == null ? 0 : ExecutionDigests.computeHash(progress.status());
     }
 
     /** Returns the executions that have ceased to be {@linkplain #isUnobserved unobserved} since the last call. */
@@ -112,8 +161,8 @@ final class ExecutionTable {
     }
 
     void removeExecution(Reservation reservation) {
-        progressById.remove(reservation.getExecutionId());
-        observedNanosById.remove(reservation.getExecutionId());
+        getDigest(reservation).digest -= computeHash(progressById.remove(reservation.getExecutionId()));
+        observationsById.remove(reservation.getExecutionId());
         suspendingIds.remove(reservation.getExecutionId());
         if (followsPreparedRelocation(reservation)) {
             relocatedIdsByHoldId.remove(reservation.getHoldId());

@@ -118,6 +118,11 @@ public final class WorkerCommands {
                         .setReason(StopReason.STOP_REASON_CANCELLED));
     }
 
+    /** The worker learns it with its next lease. */
+    public void setDigestMatched(int node, boolean matched) {
+        requireNonNull(sessionsByNode.get(node)).digestMatched = matched;
+    }
+
     public void forgetExecution(int node, long executionId) {
         getCommand(requireNonNull(sessionsByNode.get(node))).addForgetExecutionIds(executionId);
     }
@@ -183,6 +188,7 @@ public final class WorkerCommands {
         context.requireLeadership();
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
         command.setLeaseStartNanos(session.reportSentNanos)
+                .setDigestMatched(session.digestMatched)
                 .setEvacuationContinues(session.awaitsEvacuation())
                 .setBlobsAccepted(true);
         for (LeaseId lease : session.siteLeases) {

@@ -33,6 +33,7 @@ final class WorkerSession {
 
     boolean shuttingDown;
     boolean released;
+    boolean digestMatched;
     boolean runsProcesses;
     int formatVersion;
     /** Empty if the node can run any model. */

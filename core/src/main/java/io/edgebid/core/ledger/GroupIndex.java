@@ -1,5 +1,6 @@
 package io.edgebid.core.ledger;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +39,12 @@ final class GroupIndex<G, K, V> {
         return rows == null ? List.of() : List.copyOf(rows.values());
     }
 
+    Collection<V> viewRows(G group) {
+        return groups.getOrDefault(group, Map.of()).values();
+    }
+
     Stream<V> streamRows(G group) {
-        return groups.getOrDefault(group, Map.of()).values().stream();
+        return viewRows(group).stream();
     }
 
     List<G> listGroups() {

@@ -10,6 +10,7 @@ import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Tombstone;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -165,6 +166,11 @@ public final class ReservationTable {
 
     public List<Reservation> listHostedOnMachine(int machine) {
         return hostedByMachine.listRows(machine);
+    }
+
+    /** The table must not change while the result is in use. */
+    public Collection<Reservation> viewHostedOnMachine(int machine) {
+        return hostedByMachine.viewRows(machine);
     }
 
     /** Returns the rows of the included machines in machine order. The table must not change during the stream. */

@@ -121,8 +121,13 @@ public final class Checkpoints {
      * checkpoint it would outrank a state whose blob is still being copied.
      */
     public static boolean isRunningTimeDue(Checkpoint reported, Checkpoint stored, long storedRunningTimeMs) {
-        return reported.getElapsedMs() - Math.max(stored.getElapsedMs(), storedRunningTimeMs)
-                >= RUNNING_TIME_INTERVAL_MS;
+        return countRunningTimeIntervals(reported.getElapsedMs())
+                > countRunningTimeIntervals(Math.max(stored.getElapsedMs(), storedRunningTimeMs));
+    }
+
+    /** A running time is reported and stored whenever this rises. */
+    public static long countRunningTimeIntervals(long elapsedMs) {
+        return elapsedMs / RUNNING_TIME_INTERVAL_MS;
     }
 
     /**

@@ -24,6 +24,9 @@ final class ExecutionRunner {
     /** A killed process keeps its slots until it is gone. A start waits for that rather than fail for lack of them: 2 s, in steps, so that a pause does not count. */
     private static final int KILL_TIMEOUT_STEP_COUNT = 20;
 
+    /** A heartbeat lists this many executions in turn even if they are unchanged, which keeps their running times fresh. */
+    private static final int ROTATED_STATUS_COUNT = 8;
+
     /** @param expiryNanos the end of its leases so far. After that the leader may have restarted the task elsewhere */
     private record DeferredStart(Assignment assignment, long expiryNanos) {}
 
@@ -36,6 +39,7 @@ final class ExecutionRunner {
     private final ExecutionListener listener;
     private final LongConsumer onChanged;
     private final Map<Long, RunningExecution> running = new LinkedHashMap<>();
+    private final TaskTotals totals = new TaskTotals();
     /** Kept until the leader has recorded them, so that a repeated start cannot run one again. */
     private final Map<Long, ExecutionStatus> stopped = new LinkedHashMap<>();
 
@@ -46,6 +50,7 @@ final class ExecutionRunner {
     /** No running execution's lease expires before this time, since a renewal only extends a lease. */
     private long earliestExpiryNanos = Long.MAX_VALUE;
 
+    private int rotationIndex;
     private int remainingKillStepCount;
     private long leaseExpiryCount;
     private boolean shuttingDown;
@@ -88,8 +93,12 @@ final class ExecutionRunner {
         return taken;
     }
 
-    /** Returns the statuses for a heartbeat, which replace the changes. */
-    List<ExecutionStatus> describeAll(long nowNanos) {
+    /**
+     * Returns the statuses for a heartbeat, which replace the changes.
+     *
+     * @param digestMatched the leader had every status at the last heartbeat that it answered
+     */
+    List<ExecutionStatus> describeForHeartbeat(boolean digestMatched, long nowNanos) {
         changes.clear();
         List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
         // Without a leader no checkpoint is stored and no blob is deleted, so periodic ones go to this node's disk.
@@ -97,23 +106,39 @@ final class ExecutionRunner {
         if (!hasLeader && !running.isEmpty()) {
             saved.offerSnapshots(running.values().stream().map(RunningExecution::describeForDisk), nowNanos);
         }
-        running.values()
-                .forEach(execution -> statuses.add(
-                        hasLeader
-                                ? execution.describeForHeartbeat(nowNanos)
-                                : execution.describeProgress(/* withState= */ false)));
+        rotationIndex = (rotationIndex + ROTATED_STATUS_COUNT) % Math.max(1, running.size());
+        int index = 0;
+        for (RunningExecution execution : running.values()) {
+            boolean rotated = Math.floorMod(index++ - rotationIndex, running.size()) < ROTATED_STATUS_COUNT;
+            if (!hasLeader) {
+                statuses.add(execution.describeProgress(/* withState= */ false));
+            } else if (!digestMatched || rotated || execution.isHeartbeatDue(nowNanos)) {
+                statuses.add(execution.describeForHeartbeat(nowNanos));
+            }
+        }
         return statuses;
+    }
+
+    long computeDigest() {
+        return running.values().stream()
+                .mapToLong(RunningExecution::getReportedHash)
+                .sum();
     }
 
     void step(long nowNanos) {
         remainingKillStepCount = Math.max(0, remainingKillStepCount - 1);
         stopExpired(nowNanos);
         if (!running.isEmpty()) {
-            running.values()
-                    .forEach(execution ->
-                            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease)));
+            // One pass, since reading each execution from memory is most of a step's cost.
+            List<RunningExecution> changed = new ArrayList<>();
+            for (RunningExecution execution : running.values()) {
+                execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
+                if (execution.isComplete() || execution.hasChanged()) {
+                    changed.add(execution);
+                }
+            }
             listener.onStep(nowNanos);
-            for (RunningExecution execution : List.copyOf(running.values())) {
+            for (RunningExecution execution : changed) {
                 if (execution.isComplete() && execution.stopReason == null) {
                     stopExecution(execution.assignment.getExecutionId(), StopReason.STOP_REASON_COMPLETED, nowNanos);
                 } else if (execution.hasChanged()) {
@@ -161,13 +186,9 @@ final class ExecutionRunner {
                 .toList();
     }
 
-    /** Adds the executions that have memory on the machine. */
+    /** See {@link TaskTotals#collectTotals}. */
     void collectAssignments(int machine, List<Assignment> assignments) {
-        for (RunningExecution execution : running.values()) {
-            if (execution.assignment.getMachine() == machine) {
-                assignments.add(execution.assignment);
-            }
-        }
+        totals.collectTotals(machine, assignments);
     }
 
     List<BlobReference> listBlobs() {
@@ -227,6 +248,7 @@ final class ExecutionRunner {
                     new CheckpointWriter(blobs, endNanos -> handleCheckpoint(executionId, endNanos));
             execution = new RunningExecution(assignment, started, siteLease, checkpoints, nowNanos);
             running.put(executionId, execution);
+            totals.addTask(assignment);
             trackExpiry(execution);
             listener.onExecutionStarted(assignment, nowNanos);
             if (almostReady && started.getProgress().phase() == ExecutionPhase.EXECUTION_PHASE_STARTED) {
@@ -331,6 +353,7 @@ final class ExecutionRunner {
             return false;
         }
         running.remove(status.getExecutionId());
+        totals.removeTask(execution.assignment);
         stopped.put(status.getExecutionId(), status);
         changes.add(status);
         ExecutionStatus result = execution.describeForDisk();

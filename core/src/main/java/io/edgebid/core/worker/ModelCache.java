@@ -46,7 +46,7 @@ final class ModelCache {
     private long refreshNanos = Timing.NEVER;
     private boolean urgent;
 
-    /** {@code tasksByMachine} lists the executions and preparations that have memory on a machine. */
+    /** {@code tasksByMachine} lists the executions and preparations that have memory on a machine, or their totals. */
     ModelCache(TaskExecutor executor, ExecutionListener listener, IntFunction<List<Assignment>> tasksByMachine) {
         this.executor = executor;
         this.store = executor.getModelStore();

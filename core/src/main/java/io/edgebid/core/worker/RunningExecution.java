@@ -2,6 +2,7 @@ package io.edgebid.core.worker;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.ExecutionDigests;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
@@ -45,6 +46,11 @@ final class RunningExecution {
     private boolean completionTaken;
     private boolean hasBeenReady;
     private boolean described;
+    private long reportedElapsedMs;
+    private long reportedHash;
+    /** {@link #reportedHash} as of the latest heartbeat that listed this execution. */
+    private long listedHash;
+
     private long requestId;
     private long answeredRequestId;
     /** The executor's reply to {@link #requestId}, until it is written. */
@@ -136,6 +142,23 @@ final class RunningExecution {
         return checkpoints.getBlob();
     }
 
+    /** Returns whether a leader that has this execution's latest status needs another with the next heartbeat. */
+    boolean isHeartbeatDue(long nowNanos) {
+        return !described
+                || reportedHash != listedHash
+                || stopReason != null
+                || completionTaken
+                || Checkpoints.countRunningTimeIntervals(runningTime.getElapsedMs())
+                        > Checkpoints.countRunningTimeIntervals(reportedElapsedMs)
+                || (nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL
+                        && !execution.getProgress().state().isEmpty());
+    }
+
+    /** Returns this execution's part of the {@linkplain ExecutionDigests digest}. */
+    long getReportedHash() {
+        return reportedHash;
+    }
+
     /** Only a heartbeat takes the periodic checkpoint, since it replaces any status that has not been sent. */
     ExecutionStatus describeForHeartbeat(long nowNanos) {
         boolean checkpointDue = nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL;
@@ -143,7 +166,9 @@ final class RunningExecution {
             checkpointNanos = nowNanos;
             checkpoints.offerState(getProgress().state(), nowNanos);
         }
-        return describeProgress(checkpointDue);
+        ExecutionStatus status = describeProgress(checkpointDue);
+        listedHash = reportedHash;
+        return status;
     }
 
     /** {@code onTaken} gets the time once {@link #describeCheckpoint} is worth calling. A repeated id takes no new state. */
@@ -178,7 +203,7 @@ final class RunningExecution {
             revisedProgress = progress;
             revision++;
         }
-        return createStatus(progress, revision)
+        ExecutionStatus status = createStatus(progress, revision)
                 .setPhase(killed || progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
                 .setCheckpoint(
                         withState
@@ -189,6 +214,9 @@ final class RunningExecution {
                 .setCompleted(hasCompleted())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();
+        reportedElapsedMs = status.getCheckpoint().getElapsedMs();
+        reportedHash = ExecutionDigests.computeHash(status);
+        return status;
     }
 
     /** Returns null until the execution has ended and its last state, if another may continue from it, is written. */

@@ -36,6 +36,7 @@ public final class Worker {
     private long commandNanos = Timing.NEVER;
     private long term;
     private long sequenceNumber;
+    private boolean digestMatched;
     private boolean shuttingDown;
     private @Nullable Evacuation evacuation;
     private @Nullable Runnable releaseCallback;
@@ -81,6 +82,7 @@ public final class Worker {
 
     public void handleLeaderChange(long nowNanos) {
         models.repeatAll();
+        digestMatched = false;
         sendHeartbeat(nowNanos);
     }
 
@@ -144,21 +146,22 @@ public final class Worker {
                     .addAllSavedExecutions(saved.listReports())
                     .build());
         }
-        List<ExecutionStatus> statuses = executions.describeAll(nowNanos);
+        List<ExecutionStatus> statuses = executions.describeForHeartbeat(digestMatched, nowNanos);
         List<List<ExecutionStatus>> parts = FrameLimits.splitList(statuses, FrameLimits.MAX_LIST_BYTES);
         // A release must not overtake a final checkpoint. The list shrinks to one part as the leader records them.
         WorkerReport.Builder heartbeat = createReport(nowNanos)
                 .addAllMachineModels(models.takeChanges(nowNanos))
                 .setHeartbeat(true)
                 .setLeaseReleased(isReleased() && parts.size() <= 1);
-
-        sendReports(heartbeat, parts);
+        List<ExecutionStatus> lastPart = parts.isEmpty() ? List.of() : parts.getLast();
+        sendReports(heartbeat, parts.subList(0, Math.max(0, parts.size() - 1)));
+        reportSender.accept(heartbeat
+                .addAllExecutions(lastPart)
+                .setExecutionDigest(executions.computeDigest())
+                .build());
     }
 
     private void sendReports(WorkerReport.Builder header, List<List<ExecutionStatus>> parts) {
-        if (parts.isEmpty()) {
-            reportSender.accept(header.build());
-        }
         parts.forEach(part ->
                 reportSender.accept(header.clone().addAllExecutions(part).build()));
     }
@@ -208,6 +211,9 @@ public final class Worker {
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         leases.applyGrant(command);
+        if (command.getWorkerLeaseNanos() > 0) {
+            digestMatched = command.getDigestMatched();
+        }
         if (evacuation != null
                 && command.getWorkerLeaseNanos() > 0
                 && command.getLeaseStartNanos() >= evacuation.startNanos()
@@ -295,6 +301,8 @@ public final class Worker {
         }
         if (isReleased()) {
             sendHeartbeat(nowNanos);
+        } else if (!executions.hasChanges()) {
+            reportSender.accept(createReport(nowNanos).build());
         } else {
             sendReports(
                     createReport(nowNanos),
