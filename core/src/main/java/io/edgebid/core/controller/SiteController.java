@@ -111,6 +111,11 @@ public final class SiteController {
         }
     }
 
+    /** See {@link io.edgebid.core.lease.WorkerLeases#setPreviousLeader}. */
+    public void setPreviousLeader(int node) {
+        components.workers.setPreviousLeader(node);
+    }
+
     /** A dial to the node has failed, so its machines take no tasks until it reports again. */
     public void handleDisconnection(int node, long nowNanos) {
         advanceTime(nowNanos);

@@ -38,6 +38,7 @@ public final class WorkerLeases {
     private final WorkerCommands commands;
     private final WorkerCapabilities capabilities;
     private final ShutdownMonitor shutdowns;
+    private int previousLeader = -1;
 
     public WorkerLeases(LeaderContext context, Quorum quorum, SiteLeaseHolder siteLeases) {
         this.context = context;
@@ -106,11 +107,24 @@ public final class WorkerLeases {
         }
     }
 
+    /** Notes which other node led before, whose failure may be the cause of this term. */
+    public void setPreviousLeader(int node) {
+        previousLeader = node;
+    }
+
     /** Returns whether a live worker may still be about to report to this leader for the first time. */
     public boolean isAwaitingFirstReports() {
-        return context.getAge(context.getStartNanos()) <= FIRST_REPORT_TIMEOUT
-                && sessionsByNode.values().stream()
-                        .anyMatch(session -> session.reportReceiptNanos == Timing.NEVER && !session.disconnected);
+        return context.getAge(context.getStartNanos()) <= REPORT_TIMEOUT
+                && sessionsByNode.values().stream().anyMatch(this::isAwaitingFirstReport);
+    }
+
+    /** A change of term is no evidence against a worker with a lease, so that has as long as under the previous leader. */
+    private boolean isAwaitingFirstReport(WorkerSession session) {
+        boolean presumedLive =
+                session.node != previousLeader && context.getLedger().findWorker(session.node) != null;
+        return session.reportReceiptNanos == Timing.NEVER
+                && !session.disconnected
+                && (presumedLive || context.getAge(context.getStartNanos()) <= FIRST_REPORT_TIMEOUT);
     }
 
     public int countUnreportedNodes() {

@@ -277,8 +277,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public NodeStatus getStatus() {
         // A new voter is a whole copy of its site, as a backup needs, only once it has the blobs too.
         blobsCopied = log.isVoter() && (blobsCopied || blobs.hasBlobs(replica.viewBlobs(/* current= */ true)));
-        return new NodeStatus(
-                lifecycle.findNotReadyReason(blobsCopied), leadership != null, blobsCopied);
+        return new NodeStatus(lifecycle.findNotReadyReason(blobsCopied), leadership != null, blobsCopied);
     }
 
     /** Calls {@code onMeasured} at once if this node leads its site, and otherwise never. */
@@ -342,6 +341,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     gateway.getLeaderContactNanos(),
                     log,
                     platform.wallClock()::millis);
+            NodeId previousLeader = leaders.getLeader();
+            if (previousLeader != null && !previousLeader.equals(settings.id())) {
+                controller.setPreviousLeader(previousLeader.index());
+            }
             uplink.recordDirectEnvelope();
             leadership = new LeaderRuntime(
                     context, controller, log, replica, loop, this::sendAsLeader, observer, this::abandonTerm);
