@@ -267,8 +267,7 @@ final class Http2Session extends Http2EventAdapter {
         exchangesByStreamId.remove(streamId);
         reused = true;
         deliveredNanos = Math.max(deliveredNanos, exchange.writeNanos);
-        exchange.response.trySuccess(
-                new Response(exchange.status, exchange.leader, exchange.body.toByteArray()));
+        exchange.response.trySuccess(new Response(exchange.status, exchange.leader, exchange.body.toByteArray()));
     }
 
     /**

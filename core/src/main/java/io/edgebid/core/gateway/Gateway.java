@@ -135,11 +135,14 @@ public final class Gateway {
     public void tick(long nowNanos) {
         long maxAgeNanos =
                 nowNanos - leaderContactNanos >= Timing.START_DEADLINE ? Timing.START_DEADLINE : Timing.ANSWER_DEADLINE;
+        // A leader that is slow has every call already, and a copy of each would take the time that it has left.
+        int repeatCount = 0;
         for (Call call : List.copyOf(callsById.values())) {
             if (nowNanos - call.firstSentNanos >= maxAgeNanos) {
                 removeCall(call);
                 call.onReply.accept(NO_LEADER);
-            } else if (nowNanos - call.forwardNanos >= Timing.LEADER_CHANGE_TIMEOUT) {
+            } else if (nowNanos - call.forwardNanos >= Timing.LEADER_CHANGE_TIMEOUT
+                    && repeatCount++ < WorkLimits.MAX_REQUESTS_PER_BATCH) {
                 forward(call, nowNanos);
             }
         }

@@ -52,7 +52,6 @@ public final class LeaderContext {
     private long runningSinceNanos;
     private long totalSyncNanos;
     private long commitLatencyNanos;
-    private long nextCommitNanos = Timing.NEVER;
     private long lastId;
     private LedgerPosition committedPosition;
     private boolean reconciling;
@@ -290,15 +289,6 @@ public final class LeaderContext {
 
     public TimerQueue getTimers() {
         return timers;
-    }
-
-    /** Returns the earliest time for the next commit. It is in the future only while slow commits are being paced. */
-    public long getNextCommitNanos() {
-        return nextCommitNanos;
-    }
-
-    public void setNextCommitNanos(long nextCommitNanos) {
-        this.nextCommitNanos = nextCommitNanos;
     }
 
     /** Returns how long this node's log syncs had taken in total, at the end of the latest batch. */

@@ -6,7 +6,7 @@ public final class Timing {
     public static final long REQUEST_TIMEOUT = fromMillis(2000);
     /** For the gateway's tick and a garbage collection. */
     private static final long GATEWAY_BUDGET = fromMillis(130);
-    /** For a paced commit, and a stall of 200 ms at a leader whose timers already run late. */
+    /** For a commit, and a stall of 200 ms at a leader whose timers already run late. */
     private static final long COMMIT_BUDGET = fromMillis(270);
     /** For an election and the new leader's first commit. */
     private static final long FAILOVER_BUDGET = fromMillis(470);

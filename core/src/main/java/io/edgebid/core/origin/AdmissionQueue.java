@@ -1,16 +1,18 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.RefusalReason;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -19,11 +21,8 @@ import java.util.TreeSet;
  * deadline, and are refused at that deadline (journal/admission-queue.md).
  */
 public final class AdmissionQueue {
-    /** With the window, this takes a burst of 3,500 at once. A longer queue would recognize an overload later. */
-    static final int MAX_WAITING_COUNT = 2560;
-
-    /** An older request would hardly be decided in time. */
-    private static final long MAX_AGE = Timing.DECISION_DEADLINE - Timing.REPLY_TIMEOUT;
+    /** The queue may always be this long. One that overflows at this length shows an overload, and not a burst. */
+    static final int MIN_CAPACITY = 2560;
 
     /** In an overload the queue never drains, so a longer wait would place no more tasks. */
     private static final long OVERLOAD_TIMEOUT = Timing.fromMillis(100);
@@ -33,6 +32,9 @@ public final class AdmissionQueue {
 
     /** Longer syncs do narrow the window, before the decision deadline: the disk may be short of bandwidth. */
     private static final long MAX_EXCLUDED_SYNC_TIME = Timing.fromMillis(500);
+
+    /** A stop, a confirm and a start each wait for a commit or for a queue as long, and so does the answer. */
+    private static final int COMMITS_PER_HANDOVER = 4;
 
     private record Admission(long startNanos, long totalSyncNanos) {}
 
@@ -48,6 +50,9 @@ public final class AdmissionQueue {
     private final LeaderContext context;
     private final AdmissionWindow window = new AdmissionWindow();
     private final Map<String, Admission> admissionsByKey = new HashMap<>();
+    /** When each admitted request that has a winner began to wait for its task's stop, the earliest first. */
+    private final SequencedMap<String, Long> stopNanosByKey = new LinkedHashMap<>();
+
     private final Map<String, Entry> waitingByKey = new HashMap<>();
     private final NavigableSet<Entry> waiting = new TreeSet<>(Comparator.comparingInt(Entry::priority)
             .reversed()
@@ -72,7 +77,7 @@ public final class AdmissionQueue {
             return;
         }
         if (waiting.isEmpty()) {
-            backlogStartNanos = context.getNowNanos();
+            backlogStartNanos = firstSentNanos;
         }
         Entry entry = new Entry(
                 idempotencyKey,
@@ -86,26 +91,38 @@ public final class AdmissionQueue {
         waitingByKey.put(idempotencyKey, entry);
         // The timer does not refer to the entry, which would keep an admitted request's objects alive.
         context.scheduleAt(computeDeadline(entry), () -> refuseIfWaiting(idempotencyKey));
-        // A shed occupies one connection and shows no overload, so only the limit on moves bounds its offloads.
-        if (waiting.size() > MAX_WAITING_COUNT && !IdempotencyKeys.isDerived(idempotencyKey)) {
-            refuse(waiting.last());
+        if (waiting.size() > computeCapacity()) {
+            refuseExcess();
+        }
+    }
+
+    /** Ends a request's admission or its wait, and ignores any other key. */
+    void release(String idempotencyKey, Answer answer) {
+        Admission admission = admissionsByKey.remove(idempotencyKey);
+        if (admission != null) {
+            // A request that was admitted late reaches its deadline soon, although it was not served.
+            window.recordDelay(
+                    answer.getReason() == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED
+                            ? Timing.DECISION_DEADLINE
+                            : computeDelay(admission, 2 * Timing.fromMillis(answer.getRttMs())));
+        } else if (waitingByKey.containsKey(idempotencyKey)) {
+            waiting.remove(waitingByKey.remove(idempotencyKey));
+        }
+        stopNanosByKey.remove(idempotencyKey);
+        if (countOpenRequests() == 0 && waiting.isEmpty() && !isOverloaded()) {
+            window.reset();
         }
     }
 
     /**
-     * Ends a request's admission or its wait, and ignores any other key.
-     *
-     * @param answer has only the winner's round trip if the request starts to wait for its task's stop
+     * Notes that the request has a winner, and waits for its task's stop. Half of its work remains, so it stays in the
+     * window, unless that stop proves slow.
      */
-    void release(String idempotencyKey, Answer answer) {
+    void recordStop(String idempotencyKey, double winnerRttMs) {
         Admission admission = admissionsByKey.remove(idempotencyKey);
         if (admission != null) {
-            window.recordDelay(computeDelay(admission, answer));
-            if (admissionsByKey.isEmpty() && waiting.isEmpty() && !isOverloaded()) {
-                window.reset();
-            }
-        } else if (waitingByKey.containsKey(idempotencyKey)) {
-            waiting.remove(waitingByKey.remove(idempotencyKey));
+            window.recordDelay(2 * computeDelay(admission, Timing.fromMillis(winnerRttMs)));
+            stopNanosByKey.put(idempotencyKey, context.getNowNanos());
         }
     }
 
@@ -113,6 +130,14 @@ public final class AdmissionQueue {
     public boolean admitWaiting(Runnable afterEach) {
         boolean admitted = false;
         int refusedCount = 0;
+        while (waiting.size() > computeCapacity() && refusedCount++ < MAX_REFUSALS_PER_BATCH) {
+            refuseExcess();
+            afterEach.run();
+        }
+        if (waiting.size() > MIN_CAPACITY || (!waiting.isEmpty() && !stopNanosByKey.isEmpty())) {
+            // The capacity falls, and stops become slow, even if no input arrives.
+            context.requestBatchAt(context.getNowNanos() + 1);
+        }
         while (!waiting.isEmpty() && hasRoom()) {
             Entry entry = waiting.first();
             if (computeDeadline(entry) > context.getNowNanos()) {
@@ -159,12 +184,30 @@ public final class AdmissionQueue {
         return false;
     }
 
+    /**
+     * Takes any burst at first, and then falls steadily. A leader that is fast enough thus places all of it, and a slower
+     * one spreads its refusals, which cost time too, over the time that it has.
+     */
+    private int computeCapacity() {
+        if (isOverloaded()) {
+            return MIN_CAPACITY;
+        }
+        double remainingShare = 1 - (double) context.getAge(backlogStartNanos) / computeMaxAge();
+        return (int) Math.max(MIN_CAPACITY, remainingShare * WorkLimits.MAX_BACKLOG_COUNT);
+    }
+
+    /** An older request would hardly be decided in time, by how long the latest ones took. */
+    private long computeMaxAge() {
+        return Timing.DECISION_DEADLINE
+                - Math.clamp(window.getAverageDelay(), Timing.REPLY_TIMEOUT, Timing.DECISION_DEADLINE / 2);
+    }
+
     /** The result becomes earlier if an overload begins while {@code entry} waits. */
     private long computeDeadline(Entry entry) {
         // A burst has drained by then. A standing queue would use up the time that a failover needs.
         boolean standing = context.getAge(backlogStartNanos) > Timing.DECISION_DEADLINE
                 && entry.priority() == waiting.last().priority();
-        long deadlineNanos = entry.firstSentNanos() + MAX_AGE;
+        long deadlineNanos = entry.firstSentNanos() + computeMaxAge();
         // While less urgent requests are admitted, this priority has room to gain by waiting.
         return (standing || isOverloaded(entry.priority()))
                         && !containsRecent(admissionNanosByPriority
@@ -175,23 +218,29 @@ public final class AdmissionQueue {
     }
 
     /** Excludes what a narrower window would not shorten: round trips and, given group commit, syncs. */
-    private long computeDelay(Admission admission, Answer answer) {
-        // A request that was admitted late reaches its deadline soon, although it was not served.
-        if (answer.getReason() == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED) {
-            return Timing.DECISION_DEADLINE;
-        }
+    private long computeDelay(Admission admission, long travelNanos) {
         long syncNanos = Math.min(context.getTotalSyncNanos() - admission.totalSyncNanos(), MAX_EXCLUDED_SYNC_TIME);
-        return context.getAge(admission.startNanos()) - 2 * Timing.fromMillis(answer.getRttMs()) - syncNanos;
+        return context.getAge(admission.startNanos()) - travelNanos - syncNanos;
     }
 
     private boolean hasRoom() {
-        return window.hasRoom(admissionsByKey.size(), isSaturated());
+        return window.hasRoom(countOpenRequests(), isSaturated());
+    }
+
+    /** Leaves out the requests whose stops have outlasted a handover, which would keep the rest of a shed waiting. */
+    private int countOpenRequests() {
+        long handoverNanos = Timing.TICK_INTERVAL + COMMITS_PER_HANDOVER * context.getCommitLatencyNanos();
+        while (!stopNanosByKey.isEmpty()
+                && context.getAge(stopNanosByKey.firstEntry().getValue()) >= handoverNanos) {
+            stopNanosByKey.pollFirstEntry();
+        }
+        return admissionsByKey.size() + stopNanosByKey.size();
     }
 
     private void admit(String idempotencyKey, int priority, Runnable onAdmitted) {
         admissionNanosByPriority.put(priority, context.getNowNanos());
         admissionsByKey.put(idempotencyKey, new Admission(context.getNowNanos(), context.getTotalSyncNanos()));
-        window.recordAdmission(admissionsByKey.size());
+        window.recordAdmission(countOpenRequests());
         onAdmitted.run();
     }
 
@@ -202,6 +251,17 @@ public final class AdmissionQueue {
         }
     }
 
+    private void refuseExcess() {
+        Entry entry = waiting.last();
+        if (computeCapacity() == MIN_CAPACITY) {
+            refuse(entry);
+        } else {
+            remove(entry);
+            entry.onRefused().run();
+        }
+    }
+
+    /** Also starts or prolongs an overload. */
     private void refuse(Entry entry) {
         remove(entry);
         refusalNanosByPriority.put(entry.priority(), context.getNowNanos());

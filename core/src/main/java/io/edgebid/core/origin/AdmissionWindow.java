@@ -24,6 +24,8 @@ final class AdmissionWindow {
     /** The requests open at the latest admission. A decrease starts here, since unused room limits nothing. */
     private int usedSize;
 
+    private long averageDelayNanos;
+
     /** {@code saturated} means that this node is short of processor time. */
     boolean hasRoom(int openCount, boolean saturated) {
         return openCount < Math.max(size, saturated ? SATURATED_MIN_REQUEST_COUNT : MIN_REQUEST_COUNT);
@@ -33,14 +35,20 @@ final class AdmissionWindow {
         usedSize = openCount;
     }
 
+    long getAverageDelay() {
+        return averageDelayNanos;
+    }
+
     void recordDelay(long delayNanos) {
+        averageDelayNanos += (delayNanos - averageDelayNanos) / MIN_REQUEST_COUNT;
         double change = Math.clamp(1 - (double) delayNanos / TARGET_DELAY, -MAX_DECREASE_PER_REQUEST, 1);
         size = Math.clamp(
-                (change < 0 ? Math.min(size, usedSize) : size) + change, 0, WorkLimits.MAX_OPEN_REQUEST_COUNT);
+                (change < 0 ? Math.min(size, usedSize) : size) + change, 0, 2 * WorkLimits.MAX_OPEN_REQUEST_COUNT);
     }
 
     /** Called when no request is open or waiting, since earlier delays then say nothing about the next burst. */
     void reset() {
+        averageDelayNanos = 0;
         size = WorkLimits.MAX_OPEN_REQUEST_COUNT;
     }
 }

@@ -15,7 +15,6 @@ import io.edgebid.core.origin.MoveState.Negotiating;
 import io.edgebid.core.origin.MoveState.Preparing;
 import io.edgebid.core.origin.MoveState.Starting;
 import io.edgebid.core.origin.MoveState.Suspending;
-import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Decline;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.MoveCause;
@@ -169,11 +168,7 @@ final class Suspensions {
                 winner,
                 Math.max(move.startNanos + Timing.PREPARATION_DEADLINE, context.getNowNanos() + MIN_STOP_TIMEOUT)));
         if (move.request != null) {
-            // Otherwise tasks that are slow to stop would keep the rest of a large shed in the queue.
-            requests.getAdmission()
-                    .release(
-                            move.request.getIdempotencyKey(),
-                            Answer.newBuilder().setRttMs(winner.getRttMs()).build());
+            requests.getAdmission().recordStop(move.request.getIdempotencyKey(), winner.getRttMs());
         }
         // Only a decided move commits the forwarding uplink, which another move could otherwise take during the stop.
         if (requiresForwardingUplink(task, winner) && tryCommitWinner(move, /* early= */ true)) {

@@ -86,9 +86,8 @@ public final class Prober {
     }
 
     public void tick() {
-        // Paced commits show a shortage of processor time, and a probe wakes two leaders (journal/commit-path.md).
-        if (context.getAge(context.getNextCommitNanos()) < Timing.TICK_INTERVAL
-                && context.getAge(tickNanos) < Timing.LEADER_CHANGE_TIMEOUT) {
+        // A probe wakes two leaders (journal/commit-path.md).
+        if (context.getTimers().getDelay().isBusy() && context.getAge(tickNanos) < Timing.LEADER_CHANGE_TIMEOUT) {
             return;
         }
         tickNanos = context.getNowNanos();

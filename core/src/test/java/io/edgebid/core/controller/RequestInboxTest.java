@@ -76,7 +76,8 @@ class RequestInboxTest implements Quorum {
 
     @Test
     void takesMoreSubmissionsInABatchOnceTheyOnlyJoinTheAdmissionQueue() {
-        sendRequests(10_000, RequestInboxTest::createSubmission);
+        // At this age the admission queue has its least capacity.
+        sendRequests(10_000, index -> createSubmission(index).setAgeNanos(Timing.fromMillis(900)));
 
         // Nine batches overfill the admission window, and three more the queue.
         for (int batchCount = 0; batchCount < 12; batchCount++) {

@@ -3,6 +3,7 @@ package io.edgebid.core.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -46,6 +47,27 @@ class GatewayTest {
                 .containsExactly("this node is at its limit of 20000 open requests for sheds");
         gateway.tick(Timing.ANSWER_DEADLINE);
         assertThat(sendRequest(shed)).isEmpty();
+    }
+
+    @Test
+    void repeatsABatchOfOverdueRequestsAtEachTickAndAllOfThemToANewLeader() {
+        int requestCount = 2 * WorkLimits.MAX_REQUESTS_PER_BATCH;
+        for (int count = 0; count < requestCount; count++) {
+            sendRequest(ClientRequest.newBuilder().setOffloadTaskId("task"));
+        }
+        forwarded.clear();
+
+        gateway.tick(Timing.LEADER_CHANGE_TIMEOUT);
+        assertThat(forwarded).hasSize(WorkLimits.MAX_REQUESTS_PER_BATCH);
+        gateway.tick(Timing.LEADER_CHANGE_TIMEOUT + Gateway.TICK_INTERVAL);
+        assertThat(forwarded)
+                .map(ForwardedRequest::getCallId)
+                .hasSize(requestCount)
+                .doesNotHaveDuplicates();
+
+        forwarded.clear();
+        gateway.handleLeaderChange(Timing.LEADER_CHANGE_TIMEOUT + Gateway.TICK_INTERVAL);
+        assertThat(forwarded).hasSize(requestCount);
     }
 
     /** Returns the replies that come at once, and so without forwarding. */

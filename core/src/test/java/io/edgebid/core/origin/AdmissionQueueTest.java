@@ -10,6 +10,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Answer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -109,11 +110,48 @@ class AdmissionQueueTest {
         server = () -> 80;
         keyByIndex = index -> IdempotencyKeys.deriveKey("shed", index);
 
-        List<Request> shed =
-                IntStream.range(0, 10_000).mapToObj(_ -> sendRequest(5, 0)).toList();
+        List<Request> shed = sendAtOnce(10_000);
         advanceTime(2_000);
 
         assertThat(shed).allMatch(Request::isAdmitted);
+    }
+
+    @Test
+    void takesBurstOf8000WholeIfItIsFastEnough() {
+        server = createServer(10_000);
+
+        List<Request> burst = sendAtOnce(8_000);
+        advanceTime(2_000);
+
+        assertThat(burst).allMatch(Request::isAdmitted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spreadsTheRefusalsOfALargerBurstAndKeepsPlacing(boolean isShed) {
+        server = createServer(4_000);
+        keyByIndex = index -> isShed ? IdempotencyKeys.deriveKey("shed", index) : "key-" + index;
+
+        List<Request> burst = sendAtOnce(18_000);
+        advanceTime(2_000);
+
+        assertThat(countAdmitted(burst)).isGreaterThan(4_000);
+        assertThat(burst).allMatch(request -> request.getWaitMs() < 1_400);
+        assertThat(burst).filteredOn(request -> request.getWaitMs() < 800).hasSizeGreaterThan(13_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100", "100, 500"})
+    void requestThatWaitsForItsStopStaysInTheWindowForAsLongAsAHandoverTakes(int commitMs, int expectedQueueingMs) {
+        context.setCommitLatencyNanos(Timing.fromMillis(commitMs));
+        List<Request> admitted = fillWindow();
+        // Twice this delay is the target, which leaves the window as it is.
+        admitted.forEach(request -> queue.recordStop(request.key, -150));
+
+        Request next = sendRequest(5, 0);
+        advanceTime(900);
+
+        assertThat(next.getQueueingMs()).isEqualTo(expectedQueueingMs);
     }
 
     @Test
@@ -191,7 +229,7 @@ class AdmissionQueueTest {
     void fullQueueRefusesItsLeastUrgentRequest() {
         fillWindow();
         Request low = sendRequest(1, 0);
-        for (int count = 1; count < AdmissionQueue.MAX_WAITING_COUNT; count++) {
+        for (int count = 1; count < WorkLimits.MAX_BACKLOG_COUNT; count++) {
             sendRequest(5, 0);
         }
         assertThat(low.answerMs).isNaN();
@@ -304,6 +342,10 @@ class AdmissionQueueTest {
                 },
                 () -> request.answerMs = nowMs);
         return request;
+    }
+
+    private List<Request> sendAtOnce(int requestCount) {
+        return IntStream.range(0, requestCount).mapToObj(_ -> sendRequest(5, 0)).toList();
     }
 
     private List<Request> sendRequests(int ratePerSecond, int durationMs) {

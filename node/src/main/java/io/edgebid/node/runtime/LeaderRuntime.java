@@ -49,7 +49,7 @@ final class LeaderRuntime {
     private final Consumer<RuntimeException> onFailure;
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
-    private final CommitPacer pacer = new CommitPacer();
+    private long commitLatencyNanos;
     private long deferralEndNanos = Long.MAX_VALUE;
     private int inFlightCount;
     private long wakeNanos = Long.MAX_VALUE;
@@ -116,12 +116,11 @@ final class LeaderRuntime {
             return;
         }
         context.setTotalSyncNanos(log.getTotalSyncNanos());
-        context.setCommitLatencyNanos(pacer.getLatencyNanos());
-        context.setNextCommitNanos(pacer.getNextNanos());
+        context.setCommitLatencyNanos(commitLatencyNanos);
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
-        boolean paced = loop.nanoTime() < commitNanos;
-        Output output = !paced && inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
+        boolean deferred = loop.nanoTime() < commitNanos;
+        Output output = !deferred && inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
         if (output != null) {
             deferralEndNanos = Long.MAX_VALUE;
             enqueue(output);
@@ -144,16 +143,13 @@ final class LeaderRuntime {
         }
         controller.takeImmediateFrames().forEach(this::sendFrame);
         controller.sendEnvelopes(this::sendEnvelope, loop::nanoTime);
-        scheduleWake(Math.min(controller.getNextDueNanos(), paced ? commitNanos : Long.MAX_VALUE));
+        scheduleWake(Math.min(controller.getNextDueNanos(), deferred ? commitNanos : Long.MAX_VALUE));
     }
 
     /** Returns the earliest time for the next output. */
     private long computeCommitNanos() {
-        if (!controller.hasRecords()) {
+        if (!controller.hasRecords() || !controller.isOutputDeferrable()) {
             return Timing.NEVER;
-        }
-        if (!controller.isOutputDeferrable()) {
-            return pacer.getNextNanos();
         }
         deferralEndNanos = Math.min(deferralEndNanos, loop.nanoTime() + MAX_DEFERRAL);
         return deferralEndNanos;
@@ -163,7 +159,7 @@ final class LeaderRuntime {
         PendingOutput pending = new PendingOutput(output);
         long startNanos = loop.nanoTime();
         Runnable onComplete = () -> {
-            pacer.recordLatency(loop.nanoTime() - startNanos);
+            commitLatencyNanos += (loop.nanoTime() - startNanos - commitLatencyNanos) / 2;
             pending.incompleteCount--;
             inFlightCount--;
             requestFlush();
@@ -172,9 +168,7 @@ final class LeaderRuntime {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.append(replica.encodeBatch(entry), onComplete));
         }
-        if (!output.getEntries().isEmpty()) {
-            pacer.recordCommit(startNanos);
-        } else if (output.isLeadershipRequired()) {
+        if (output.getEntries().isEmpty() && output.isLeadershipRequired()) {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.confirmLeadership(onComplete));
         }

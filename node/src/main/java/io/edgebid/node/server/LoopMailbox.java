@@ -1,5 +1,6 @@
 package io.edgebid.node.server;
 
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.node.platform.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,16 @@ final class LoopMailbox {
             source.execute(this::flushTasks);
         }
         tasks.add(task);
+        // The target starts on a burst while the source reads the rest.
+        if (tasks.size() >= WorkLimits.MAX_REQUESTS_PER_BATCH) {
+            flushTasks();
+        }
     }
 
     private void flushTasks() {
+        if (tasks.isEmpty()) {
+            return;
+        }
         List<Runnable> batch = tasks;
         tasks = new ArrayList<>();
         // A timer runs only after the target has polled its sockets, which a steady supply of plain tasks would
