@@ -221,13 +221,54 @@ class RealCityTest {
                         Counter.DISK_WRITTEN_BYTES,
                         Counter.HOST_BUSY_TICKS))
                 .allMatch(counter -> usage.get(counter) > 0);
-        assertThat(directory.resolve("run/profile.md"))
-                .content()
-                .contains("Cores of 3 hosts", "| Top origin's leader | 1 |");
+        assertThat(directory.resolve("run/profile.md")).content().contains("Hosts: 3,", "| Top origin's leader | 1 |");
         assertThat(readRecord().history())
                 .filteredOn(line -> line.event() instanceof WorkloadEvent.Kill)
                 .hasSize(2);
         assertThat(listOffloadAnswers().getLast().isPlaced()).isTrue();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @Tag("slow")
+    void appliesFaultsAndChecksARunWithOneCommandPerHost() throws Exception {
+        List<WorkloadEvent> events = createBurst();
+        events.add(new WorkloadEvent.Kill(500.0, "b", new MachineSelector.Index(2)));
+        events.add(new WorkloadEvent.SetLink(600.0, "a", "b", 12, null));
+        events.add(new WorkloadEvent.Restart(1000.0, "b", new MachineSelector.Index(2), WorkloadEvent.DiskState.STALE));
+        writeScenario(List.of("a", "b"), events);
+        List<String> hosts = List.of("127.0.0.5", "127.0.0.6", "127.0.0.7");
+        int firstPort = findFreePorts(2_000 + (int) (ProcessHandle.current().pid() % 1_000) * 5, 5, hosts.getFirst());
+        commands.runCommand(
+                0,
+                "cluster init --city scenario/city.json --dir city --first-port " + firstPort + " --hosts "
+                        + String.join(",", hosts));
+        List<Process> supervisors = new ArrayList<>();
+        try {
+            for (String host : hosts) {
+                supervisors.add(
+                        commands.createBuilder("cluster supervise --dir city/hosts/" + host + " --work-dir " + host)
+                                .redirectOutput(directory.resolve(host + ".log").toFile())
+                                .start());
+            }
+
+            assertThat(commands.runCommand(0, "bench scenario --output run --cluster city --supervised"))
+                    .contains("Hosts: 3,");
+
+            for (Process supervisor : supervisors) {
+                assertThat(supervisor.waitFor()).isZero();
+            }
+        } finally {
+            supervisors.forEach(Process::destroy);
+        }
+        assertThat(commands.listNodeProcesses()).isEmpty();
+        assertThat(readRecord().executionLogs()).as("process lifetimes").hasSize(6 + 1);
+        assertThat(listOffloadAnswers().getLast().isPlaced()).isTrue();
+        assertThat(directory.resolve("run/hosts/127.0.0.5/nodes/a.0/node.log")).isNotEmptyFile();
+        assertThat(commands.runCommand(2, "cluster supervise --dir 127.0.0.5 --work-dir again"))
+                .contains("have run");
+        assertThat(commands.runCommand(2, "cluster supervise --dir city/hosts/127.0.0.5 --work-dir 127.0.0.5"))
+                .contains("must be a new or empty directory");
     }
 
     private static List<WorkloadEvent> createBurst() {

@@ -42,9 +42,15 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--cluster",
             paramLabel = "DIR",
             description =
-                    "Drive the running city in DIR/cluster.json instead of starting one; then run 'edgebid assemble'.")
+                    "Drive the running city in DIR/cluster.json instead of starting one; then run 'edgebid assemble', unless --supervised.")
     @Nullable
     Path clusterDirectory;
+
+    @Option(
+            names = "--supervised",
+            description =
+                    "Each host of --cluster runs 'edgebid cluster supervise': apply every kind of fault, then stop the nodes, and fetch and check their records.")
+    boolean supervised;
 
     @Mixin
     CacheOption cacheOption;
@@ -66,6 +72,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (supervised && clusterDirectory == null) {
+            throw new IllegalArgumentException("--supervised requires --cluster");
+        }
         Scenario scenario = cacheOption.applyTo(Scenario.read(scenarioDirectory));
         Benchmark benchmark = new Benchmark(
                 scenario,
@@ -79,6 +88,10 @@ public final class BenchCommand implements Callable<Integer> {
             return ReportPrinter.printBenchmark(outputOptions, record, output);
         }
         rejectNodeOptions();
+        if (supervised) {
+            RunRecord record = benchmark.runOnSupervisedHosts(ClusterManifest.read(clusterDirectory));
+            return ReportPrinter.printBenchmark(outputOptions, record, output);
+        }
         benchmark.runOnExistingCluster(ClusterManifest.read(clusterDirectory));
         outputOptions.printResult(
                 Map.of("output", output.toString(), "checked", false),
@@ -89,7 +102,15 @@ public final class BenchCommand implements Callable<Integer> {
 
     private void rejectNodeOptions() {
         for (var option : spec.commandLine().getParseResult().matchedOptions()) {
-            if (!Set.of("--output", "--overwrite", "--cluster", "--api-tls", "--idle-s", "--ready-timeout-s", "--json")
+            if (!Set.of(
+                            "--output",
+                            "--overwrite",
+                            "--cluster",
+                            "--supervised",
+                            "--api-tls",
+                            "--idle-s",
+                            "--ready-timeout-s",
+                            "--json")
                     .contains(option.longestName())) {
                 throw new IllegalArgumentException(
                         option.longestName() + " cannot change the running nodes of --cluster");

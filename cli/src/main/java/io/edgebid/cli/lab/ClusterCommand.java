@@ -4,6 +4,7 @@ import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.cluster.ClusterDirectory;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.HostLayout;
+import io.edgebid.lab.cluster.HostSupervisor;
 import io.edgebid.lab.cluster.NodeProcesses;
 import io.edgebid.lab.scenario.City;
 import java.io.IOException;
@@ -23,7 +24,8 @@ import picocli.CommandLine.Option;
             ClusterCommand.UP_EXAMPLE,
             ClusterCommand.DOWN_EXAMPLE,
             ClusterCommand.INIT_EXAMPLE,
-            ClusterCommand.START_EXAMPLE
+            ClusterCommand.START_EXAMPLE,
+            ClusterCommand.SUPERVISE_EXAMPLE
         })
 public final class ClusterCommand {
     static final String UP_EXAMPLE = "  edgebid cluster up --city city.json --dir runs/city";
@@ -31,6 +33,8 @@ public final class ClusterCommand {
     static final String INIT_EXAMPLE =
             "  edgebid cluster init --city city.json --dir runs/city --hosts edge-a,edge-b,edge-c";
     static final String START_EXAMPLE = "  edgebid cluster start --dir runs/city/hosts/edge-a";
+    static final String SUPERVISE_EXAMPLE =
+            "  edgebid cluster supervise --dir runs/city/hosts/edge-a --work-dir /srv/run-1";
 
     @Command(
             name = "up",
@@ -115,7 +119,7 @@ public final class ClusterCommand {
         outputOptions.printResult(
                 describeDirectory(directory),
                 _ -> "Copy " + directory.resolve("hosts", "HOST")
-                        + " to each host, and there run 'edgebid cluster start --dir COPY'");
+                        + " to each host, and there run 'edgebid cluster supervise' or 'edgebid cluster start' with --dir COPY");
     }
 
     @Command(
@@ -130,6 +134,33 @@ public final class ClusterCommand {
             throws IOException, InterruptedException {
         launchOptions.createLauncher(outputOptions).startStoppedNodes(directory);
         outputOptions.printResult(describeDirectory(directory), _ -> "The nodes of " + directory + " are running");
+    }
+
+    @Command(
+            name = "supervise",
+            description =
+                    "Runs this host's nodes for one 'bench --cluster --supervised', and exits when that has their record.",
+            footer = {"%nExample:", SUPERVISE_EXAMPLE})
+    void superviseRun(
+            @Option(
+                            names = "--dir",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "This host's directory, which stays unchanged.")
+                    Path directory,
+            @Option(
+                            names = "--work-dir",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "For the nodes' data and logs: a new or empty directory.")
+                    Path workDirectory,
+            @Mixin LaunchOptions launchOptions,
+            @Mixin OutputOptions outputOptions)
+            throws IOException, InterruptedException {
+        HostSupervisor.superviseRun(
+                launchOptions.createLauncher(outputOptions), directory, workDirectory, outputOptions::printProgress);
+        outputOptions.printResult(
+                describeDirectory(workDirectory), _ -> "The run is over; the nodes' files are in " + workDirectory);
     }
 
     private static Map<String, String> describeDirectory(Path directory) {

@@ -6,12 +6,15 @@ import io.edgebid.lab.cluster.Cluster;
 import io.edgebid.lab.cluster.ClusterLauncher;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.cluster.ClusterSpec;
+import io.edgebid.lab.cluster.FaultControl;
 import io.edgebid.lab.cluster.HostMemory;
 import io.edgebid.lab.cluster.ReadinessMonitor;
+import io.edgebid.lab.cluster.SupervisedHosts;
 import io.edgebid.lab.record.RunRecord;
 import io.edgebid.lab.replay.ReplayTiming;
 import io.edgebid.lab.scenario.Scenario;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -68,6 +71,41 @@ public record Benchmark(
     /** Replays the scenario on a city that the operator started, and writes the input of {@link RecordAssembler}. */
     public void runOnExistingCluster(ClusterManifest manifest) throws IOException, InterruptedException {
         RemoteCluster.checkScenario(scenario);
+        prepareRemoteRun(manifest);
+        try (RemoteCluster cluster = new RemoteCluster(manifest)) {
+            var _ = replayOnHosts(manifest, cluster, cluster);
+        }
+    }
+
+    /** Replays the scenario on hosts that each run a supervisor, and ends those, also after a failure. */
+    public RunRecord runOnSupervisedHosts(ClusterManifest manifest) throws IOException, InterruptedException {
+        prepareRemoteRun(manifest);
+        Path hostsDirectory = output.path().resolve(OutputDirectory.HOSTS_DIRECTORY);
+        try (RemoteCluster cluster = new RemoteCluster(manifest);
+                SupervisedHosts hosts = new SupervisedHosts(manifest)) {
+            DriverRun run;
+            try {
+                run = replayOnHosts(manifest, cluster, hosts);
+            } catch (RuntimeException e) {
+                try {
+                    var _ = hosts.finishRun(hostsDirectory);
+                } catch (IOException finishFailure) {
+                    progress.accept(String.valueOf(finishFailure.getMessage()));
+                }
+                throw e;
+            }
+            progress.accept("stopping the nodes and fetching their records");
+            List<Path> recordDirectories = hosts.finishRun(hostsDirectory);
+            progress.accept("assembling the record");
+            RunRecord record = RecordAssembler.assembleRecord(run, recordDirectories, null, output);
+            for (Path directory : recordDirectories) {
+                FileTrees.deleteTree(directory);
+            }
+            return record;
+        }
+    }
+
+    private void prepareRemoteRun(ClusterManifest manifest) throws IOException {
         List<NodeId> expectedNodes =
                 scenario.city().toDirectory(manifest.countProcessesPerSite()).listNodes();
         if (!expectedNodes.equals(
@@ -76,23 +114,26 @@ public record Benchmark(
                     "the nodes in " + ClusterManifest.FILE_NAME + " are not those of the scenario's city");
         }
         output.prepare();
+    }
+
+    private DriverRun replayOnHosts(ClusterManifest manifest, RemoteCluster cluster, FaultControl faultControl)
+            throws InterruptedException {
         ReadinessMonitor.waitUntilReached(ReadinessMonitor.Stage.CONNECTED, manifest, Map.of(), () -> {}, progress);
-        try (RemoteCluster cluster = new RemoteCluster(manifest)) {
-            List<HostClock> clocks =
-                    cluster.listHosts().stream().map(cluster::measureClock).toList();
-            DriverRun run = LoadDriver.replayScenario(
-                    scenario,
-                    timing,
-                    manifest,
-                    cluster,
-                    progress,
-                    connectsAhead,
-                    result -> result.withHosts(clocks).write(output.path()));
-            run.withHosts(clocks.stream()
-                            .map(clock -> includeDrift(clock, cluster))
-                            .toList())
-                    .writeSummary(output.path());
-        }
+        List<HostClock> clocks =
+                cluster.listHosts().stream().map(cluster::measureClock).toList();
+        DriverRun run = LoadDriver.replayScenario(
+                        scenario,
+                        timing,
+                        manifest,
+                        faultControl,
+                        progress,
+                        connectsAhead,
+                        result -> result.withHosts(clocks).write(output.path()))
+                .withHosts(clocks.stream()
+                        .map(clock -> includeDrift(clock, cluster))
+                        .toList());
+        run.writeSummary(output.path());
+        return run;
     }
 
     private HostClock includeDrift(HostClock initial, RemoteCluster cluster) {

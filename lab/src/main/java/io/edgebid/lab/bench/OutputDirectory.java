@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  */
 public record OutputDirectory(Path path, boolean overwrite) {
     static final String CLUSTER_DIRECTORY = "cluster";
+    static final String HOSTS_DIRECTORY = "hosts";
     static final List<String> NODE_RECORD_DIRECTORIES = List.of(
             RecordFiles.EXECUTIONS_DIRECTORY,
             RecordFiles.REPLICAS_DIRECTORY,
@@ -67,7 +68,12 @@ public record OutputDirectory(Path path, boolean overwrite) {
     private List<Path> listRunEntries() {
         return Stream.concat(
                         listAssembledEntries().stream(),
-                        Stream.of(CLUSTER_DIRECTORY, Scenario.CITY_FILE, DriverRun.SUMMARY_FILE, DriverRun.HISTORY_FILE)
+                        Stream.of(
+                                        CLUSTER_DIRECTORY,
+                                        HOSTS_DIRECTORY,
+                                        Scenario.CITY_FILE,
+                                        DriverRun.SUMMARY_FILE,
+                                        DriverRun.HISTORY_FILE)
                                 .map(path::resolve))
                 .toList();
     }

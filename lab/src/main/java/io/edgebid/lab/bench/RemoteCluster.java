@@ -42,8 +42,9 @@ final class RemoteCluster implements FaultControl, AutoCloseable {
     static void checkScenario(Scenario scenario) {
         for (WorkloadEvent event : scenario.timedEvents()) {
             if (event instanceof WorkloadEvent.MachineFault && !(event instanceof WorkloadEvent.Isolate)) {
-                throw new IllegalArgumentException("with --cluster, processes cannot be signalled; apply "
-                        + Json.toText(event) + " on its host and declare it with 'edgebid assemble --faults'");
+                throw new IllegalArgumentException(
+                        "with --cluster, processes cannot be signalled; apply " + Json.toText(event)
+                                + " on its host and declare it with 'edgebid assemble --faults', or pass --supervised");
             }
         }
     }

@@ -25,7 +25,7 @@ public final class Cluster implements FaultControl, AutoCloseable {
     private static final Path SETSID_EXECUTABLE = Path.of("/usr/bin/setsid");
 
     private final ClusterDirectory directory;
-    private final NodeJvm jvm;
+    private final HostJvms jvms;
     private final boolean newSessions;
     private final Thread shutdownHook = new Thread(this::stopNodes, "stop-nodes");
     /** Excludes nodes that were killed on purpose. */
@@ -34,9 +34,9 @@ public final class Cluster implements FaultControl, AutoCloseable {
     private boolean closed;
 
     /** With {@code newSessions}, the terminal's signals do not reach the nodes. */
-    Cluster(ClusterDirectory directory, NodeJvm jvm, boolean newSessions) {
+    Cluster(ClusterDirectory directory, HostJvms jvms, boolean newSessions) {
         this.directory = directory;
-        this.jvm = jvm;
+        this.jvms = jvms;
         this.newSessions = newSessions && Files.isExecutable(SETSID_EXECUTABLE);
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
@@ -50,7 +50,7 @@ public final class Cluster implements FaultControl, AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the cluster was stopped");
         }
-        List<String> command = new ArrayList<>(jvm.createCommand(directory, node));
+        List<String> command = new ArrayList<>(jvms.createCommand(node));
         if (newSessions) {
             command.addFirst(SETSID_EXECUTABLE.toString());
         }
@@ -148,6 +148,16 @@ public final class Cluster implements FaultControl, AutoCloseable {
     public void waitUntilExited() throws InterruptedException {
         while (!NodeProcesses.findProcesses(directory).isEmpty()) {
             Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    /** Ends the nodes with SIGKILL, so that they move no task. Then throws if one had exited by itself. */
+    synchronized void killNodes() {
+        try {
+            checkNodesAlive();
+        } finally {
+            processes.values().forEach(Process::destroyForcibly);
+            stopNodes();
         }
     }
 

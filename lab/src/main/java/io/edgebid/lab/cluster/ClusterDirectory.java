@@ -2,6 +2,7 @@ package io.edgebid.lab.cluster;
 
 import io.edgebid.api.ClientConfig;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.install.FileTrees;
 import io.edgebid.install.LockFiles;
 import io.edgebid.install.NodeFiles;
 import io.edgebid.node.config.TokenFile.Role;
@@ -10,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The layout of the directory that holds one host's nodes. */
 public record ClusterDirectory(Path root) {
@@ -45,6 +47,7 @@ public record ClusterDirectory(Path root) {
                 getAuthorityFile(),
                 getDirectoryFile(),
                 getJvmOptionsFile(),
+                getWorkerOptionsFile(),
                 getNodesDirectory());
     }
 
@@ -54,6 +57,26 @@ public record ClusterDirectory(Path root) {
             throw new IllegalArgumentException(path + " is not a cluster's directory: it has no " + LOCK_FILE_NAME);
         }
         return new ClusterDirectory(path.toRealPath());
+    }
+
+    /** Copies a directory whose nodes have never run to {@code target}, which must be new or empty. */
+    ClusterDirectory copyUnused(Path target) throws IOException {
+        if (Files.exists(getJvmOptionsFile())) {
+            throw new IllegalArgumentException(
+                    "the nodes of " + root + " have run; use a directory from 'cluster init'");
+        }
+        if (!FileTrees.isMissingOrEmpty(target)) {
+            throw new IllegalArgumentException(target + " must be a new or empty directory");
+        }
+        List<Path> entries;
+        try (Stream<Path> paths = Files.list(root)) {
+            entries = paths.toList();
+        }
+        Files.createDirectories(target);
+        for (Path entry : entries) {
+            FileTrees.copyTree(entry, target.resolve(root.relativize(entry)));
+        }
+        return open(target);
     }
 
     /** Excludes other launchers until the returned channel is closed. */
@@ -87,6 +110,10 @@ public record ClusterDirectory(Path root) {
 
     Path getJvmOptionsFile() {
         return root.resolve("jvm.options");
+    }
+
+    Path getWorkerOptionsFile() {
+        return root.resolve("worker-jvm.options");
     }
 
     Path getAuthorityFile() {

@@ -6,6 +6,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.install.NodeAddress;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.TokenFile;
+import io.edgebid.node.platform.JitWarmUp;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,6 +26,13 @@ public final class ClusterLauncher {
      */
     private static final int START_BATCH_SIZE = 2 * Runtime.getRuntime().availableProcessors();
 
+    /**
+     * A machine that does not vote never negotiates, so its warm-up only loads the code, and it compiles only what it
+     * calls often. That halves its start, and leaves it cold if it replaces a voter (journal/full-size-runs.md).
+     */
+    private static final List<String> WORKER_OPTIONS =
+            List.of("-D" + JitWarmUp.ROUND_COUNT_PROPERTY + "=1", "-XX:CompileThresholdScaling=1");
+
     private final JvmSource jvmSource;
     private final Consumer<String> progress;
 
@@ -33,6 +41,12 @@ public final class ClusterLauncher {
     public interface JvmSource {
         /** {@code hostOptions} suit the way in which the nodes share this host. */
         NodeJvm prepareJvm(int processCount, List<String> hostOptions) throws IOException, InterruptedException;
+
+        /** Returns the JVM of the nodes that are not initial voters. */
+        default NodeJvm prepareWorkerJvm(NodeJvm voterJvm, int processCount, List<String> hostOptions)
+                throws IOException, InterruptedException {
+            return voterJvm;
+        }
     }
 
     public ClusterLauncher(JvmSource jvmSource, Consumer<String> progress) {
@@ -58,6 +72,13 @@ public final class ClusterLauncher {
         ClusterDirectory directory = ClusterDirectory.open(path);
         try (FileChannel _ = directory.acquireLock()) {
             launchNodes(directory, true, ReadinessMonitor.Stage.LIVE).detach();
+        }
+    }
+
+    /** As {@link #startStoppedNodes}, but the nodes stop with the returned cluster. */
+    Cluster startHost(ClusterDirectory directory) throws IOException, InterruptedException {
+        try (FileChannel _ = directory.acquireLock()) {
+            return launchNodes(directory, false, ReadinessMonitor.Stage.LIVE);
         }
     }
 
@@ -108,13 +129,18 @@ public final class ClusterLauncher {
                 .forEach((process, configFile) -> runningPids.put(configFile, process.pid()));
         int processCount = manifest.nodes().size() - runningPids.size();
         HostMemory.checkCapacity(processCount);
-        boolean singleHost = manifest.nodes().size()
-                == readCityDirectory(directory).listNodes().size();
-        NodeJvm jvm = jvmSource.prepareJvm(processCount, singleHost ? NodeJvm.SINGLE_HOST_OPTIONS : List.of());
-        jvm.writeOptionsFile(directory);
+        Directory city = readCityDirectory(directory);
+        List<String> hostOptions =
+                manifest.nodes().size() == city.listNodes().size() ? NodeJvm.SINGLE_HOST_OPTIONS : List.of();
+        NodeJvm voterJvm = jvmSource.prepareJvm(processCount, hostOptions);
+        NodeJvm workerJvm = jvmSource
+                .prepareWorkerJvm(voterJvm, processCount, hostOptions)
+                .withOptions(WORKER_OPTIONS.toArray(String[]::new));
+        HostJvms jvms = new HostJvms(directory, city, voterJvm, workerJvm);
+        jvms.writeOptionsFiles();
 
         progress.accept("starting " + processCount + " nodes");
-        Cluster cluster = new Cluster(directory, jvm, newSessions);
+        Cluster cluster = new Cluster(directory, jvms, newSessions);
         try {
             List<ClusterManifest.Node> entries = new ArrayList<>();
             Map<NodeId, Long> pids = new HashMap<>();
@@ -123,8 +149,7 @@ public final class ClusterLauncher {
                 Long runningPid = runningPids.get(directory.getConfigFile(node));
                 long pid = runningPid != null ? runningPid : cluster.startNode(node);
                 pids.put(node, pid);
-                entries.add(
-                        entry.withProcess(pid, directory.getDataDirectory(node), jvm.createCommand(directory, node)));
+                entries.add(entry.withProcess(pid, directory.getDataDirectory(node), jvms.createCommand(node)));
                 cluster.checkNodesAlive();
                 if (stage == ReadinessMonitor.Stage.LIVE && entries.size() % START_BATCH_SIZE == 0) {
                     List<ClusterManifest.Node> batch =

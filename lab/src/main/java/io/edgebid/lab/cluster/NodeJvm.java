@@ -3,7 +3,6 @@ package io.edgebid.lab.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.edgebid.core.model.NodeId;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,15 +71,14 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
     }
 
     /** The options go in an argument file: {@link ProcessHandle} reports no arguments for a command over 4 KiB. */
-    void writeOptionsFile(ClusterDirectory directory) throws IOException {
+    void writeOptionsFile(Path optionsFile) throws IOException {
         List<String> lines = listOptions().stream()
                 .map(option -> "\"" + option.replace("\\", "\\\\").replace("\"", "\\\"") + "\"")
                 .toList();
-        Files.write(directory.getJvmOptionsFile(), lines);
+        Files.write(optionsFile, lines);
     }
 
-    List<String> createCommand(ClusterDirectory directory, NodeId node) {
-        String configFile = directory.getConfigFile(node).toString();
-        return List.of(getExecutable(), "@" + directory.getJvmOptionsFile(), mainClass, "node", "--config", configFile);
+    List<String> createCommand(Path optionsFile, Path configFile) {
+        return List.of(getExecutable(), "@" + optionsFile, mainClass, "node", "--config", configFile.toString());
     }
 }

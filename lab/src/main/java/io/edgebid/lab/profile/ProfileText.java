@@ -51,6 +51,9 @@ public final class ProfileText {
                 report.penalizedWaitMs().p99(),
                 report.serviceGapMs().total().p99(),
                 limits.computeGapMs()));
+        if (report.stateCost() != null) {
+            lines.add(report.stateCost().formatSummary());
+        }
         lines.add(format("%-19s %5s %6s %6s %6s %6s", "ms", "p50", "p99", "half", "90%", "last"));
         for (PhaseTimes times : profile.listPhases()) {
             lines.add(format(
@@ -120,18 +123,24 @@ public final class ProfileText {
                                 formatLimit(
                                         "All answered",
                                         profile.getPhase(Phase.ANSWERED).lastMs(),
-                                        limits.computeAnsweredMs()))),
+                                        limits.computeAnsweredMs()),
+                                formatLimit(
+                                        "All sources released",
+                                        profile.getPhase(Phase.RELEASED).lastMs(),
+                                        limits.computeReleasedMs()))),
                 format(
                         """
                         99%% of the slots that can be placed fit within a round trip of %d ms (a maximum flow). The real network adds %.1f ms \
                         to every round trip, and the median voter's sync took %.1f ms. A commit is a local round trip and a sync.
                         The limit of a wait is two round trips at that radius, the client's round trip, three commits and two round trips to workers. \
-                        That of a gap is one way at that radius, a local round trip and two commits. The last request was due at %,.0f ms.
+                        That of a gap is one way at that radius, a local round trip and two commits. The last request was due at %,.0f ms, \
+                        and the sites' bandwidth lets the last state leave at %,.0f ms. Each of these and one wait is the limit of the whole.
                         The round trip to the actual winner was %.0f ms at p50, and %.0f at p99.""",
                         limits.radiusMs(),
                         limits.networkRttMs(),
                         limits.syncMs(),
                         limits.lastRequestMs(),
+                        limits.lastTransferMs(),
                         profile.winnerRttMs().p50(),
                         profile.winnerRttMs().p99()));
     }
@@ -185,7 +194,7 @@ public final class ProfileText {
 
     private static String formatHosts(UsageTable table) {
         return format(
-                "Cores of %d hosts: the median %.0f%% busy, the busiest %.0f%%; at most %.0f%% stolen.",
+                "Hosts: %d, the median one %.0f%% busy, the busiest %.0f%%; at most %.0f%% stolen.",
                 table.hostBusy().count(),
                 100 * table.hostBusy().p50(),
                 100 * table.hostBusy().max(),

@@ -3,6 +3,7 @@ package io.edgebid.lab.profile;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.api.TaskKind;
 import io.edgebid.lab.check.Interval;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.profile.CityUsage.NodeUsage;
@@ -14,7 +15,6 @@ import io.edgebid.lab.usage.Counter;
 import io.edgebid.lab.usage.Usage;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,6 +30,7 @@ final class TailAnalyzer {
     private static final double MIN_BUSY_SHARE = 0.7;
 
     private static final double MIN_SLOW_SYNC_FACTOR = 3;
+    private static final int MIN_LARGE_STATE_BYTES = 256 << 10;
     private static final int SITES_PER_ROLE = 3;
 
     private final RunIndex run;
@@ -131,7 +132,12 @@ final class TailAnalyzer {
                 .findTarget(request.line(), run.getClockErrorUs())
                 .filter(target -> run.isModelLoaded(target, task.model(), answeredUs))
                 .isPresent();
-        return warm ? "restoring a " + task.kind().name().toLowerCase(Locale.ROOT) : "loading a model";
+        if (!warm) {
+            return "loading a model";
+        } else if (task.getStateBytes() >= MIN_LARGE_STATE_BYTES) {
+            return "large state";
+        }
+        return task.kind() == TaskKind.CHAT ? "prefill" : "waiting for others";
     }
 
     private Stream<Tail.Site> streamSites(

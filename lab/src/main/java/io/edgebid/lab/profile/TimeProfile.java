@@ -46,7 +46,8 @@ record TimeProfile(
                 PlacementRadius.computeRadiusMs(run, requests, startUs),
                 usage.setup().networkRttMs(),
                 city.measureSyncMs(answered.getIntervalToNinetyPercent(startUs)),
-                (lastRequestUs - startUs) / 1e3);
+                (lastRequestUs - startUs) / 1e3,
+                Limits.computeLastTransferMs(run.getRecord().city(), requests, startUs));
         return new TimeProfile(
                 limits,
                 measureWinnerRoundTrips(run, requests, limits),

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code report.json}; docs/run-record.md defines the main keys.
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param penalizedWaitMs see {@link Waits}
  * @param waitOverTwoRoundTripsMs the wait of a remote placement, less two mean round trips to the winner
+ * @param stateCost null for a simulation, or if no state moved
  * @param requestsByRoundCount how many answers took each number of rounds
  * @param backgroundMessagesPerSitePerSecond probes, load reports and lease renewals
  * @param cityRttMs the mean round trip of each connected pair of sites
@@ -37,6 +39,8 @@ public record Report(
         Percentiles waitOverTwoRoundTripsMs,
         Percentiles interruptionMs,
         Breakdown serviceGapMs,
+        Map<String, Percentiles> serviceGapMsByStateSize,
+        @Nullable StateCost stateCost,
         Breakdown sourceReleaseMs,
         Breakdown timeToReadyMs,
         LostService taskSecondsWithoutService,
@@ -108,6 +112,16 @@ public record Report(
                             .collect(Collectors.joining(lineSeparator)));
         }
         rows.put("Service gap", String.join(lineSeparator, serviceGapMs.formatLines()));
+        if (serviceGapMsByStateSize.size() > 1) {
+            rows.put(
+                    "Gap by state",
+                    serviceGapMsByStateSize.entrySet().stream()
+                            .map(size -> size.getKey() + ": " + size.getValue().formatMilliseconds())
+                            .collect(Collectors.joining(lineSeparator)));
+        }
+        if (stateCost != null) {
+            rows.put("State", stateCost.formatSummary());
+        }
         rows.put("No service", taskSecondsWithoutService.formatSummary());
         rows.put("Wait - 2 RTT", waitOverTwoRoundTripsMs.formatMilliseconds());
         rows.put("Interruption", interruptionMs.formatMilliseconds());

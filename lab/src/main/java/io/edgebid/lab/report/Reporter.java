@@ -76,7 +76,7 @@ public final class Reporter {
                 sumMessagesBySite(MessageCountLine::negotiationCount).sum();
         PlacementQuality quality = PlacementQuality.measureQuality(run, requests);
         List<Downtime> downtimes = Downtime.listDowntimes(run);
-        ServiceTimes serviceTimes = new ServiceTimes(run, requests);
+        ServiceTimes serviceTimes = new ServiceTimes(run, requests, measuredInterval.startUs());
         Waits waits = new Waits(run);
         return new Report(
                 requests.size(),
@@ -93,6 +93,8 @@ public final class Reporter {
                         .flatMap(request -> findInterruptionMs(request.line()).stream())
                         .mapToDouble(Double::doubleValue)),
                 serviceTimes.getServiceGapMs(),
+                serviceTimes.getServiceGapMsByStateSize(),
+                serviceTimes.measureStateCost(usage),
                 serviceTimes.getSourceReleaseMs(),
                 serviceTimes.getTimeToReadyMs(),
                 LostService.measure(run, measuredInterval),

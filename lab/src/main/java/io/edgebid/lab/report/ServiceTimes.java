@@ -11,23 +11,49 @@ import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.report.Breakdown.Sample;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
+import io.edgebid.lab.usage.RunUsage;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how long tasks produce no results, and how soon their sources are relieved. */
 final class ServiceTimes {
+    /** The upper bound of each class of state size, and its name. */
+    private static final NavigableMap<Integer, String> STATE_CLASSES = new TreeMap<>(Map.of(
+            0,
+            "no state",
+            4 << 10,
+            "up to 4 KiB",
+            64 << 10,
+            "up to 64 KiB",
+            1 << 20,
+            "up to 1 MiB",
+            16 << 20,
+            "up to 16 MiB",
+            Integer.MAX_VALUE,
+            "over 16 MiB"));
+
     private final RunIndex run;
+    private final long startUs;
+    private final Map<Integer, List<Double>> gapsMsByStateClass = new TreeMap<>();
     private final List<Sample> serviceGaps = new ArrayList<>();
     private final List<Sample> sourceReleases = new ArrayList<>();
     private final List<Sample> timesToReady = new ArrayList<>();
+    private long movedStateBytes;
+    private long lastMoveEndUs;
     private int forcedCutoverCount;
     private int startedCount;
     private int warmCount;
 
-    ServiceTimes(RunIndex run, List<PlacementRequest> requests) {
+    ServiceTimes(RunIndex run, List<PlacementRequest> requests, long startUs) {
         this.run = run;
+        this.startUs = startUs;
         for (TaskTimeline task : run.getTasks()) {
             Submit submit = task.findSubmit();
             for (int index = 1; submit != null && index < task.executions().size(); index++) {
@@ -50,7 +76,17 @@ final class ServiceTimes {
             return;
         }
         String op = Objects.toString(Move.findCause(task, source, target, run.getClockErrorUs()), "unspecified");
-        addSample(serviceGaps, op, submit, source.stopUs(), task.findReadyUs(target));
+        long readyUs = task.findReadyUs(target);
+        addSample(serviceGaps, op, submit, source.stopUs(), readyUs);
+        if (readyUs != Interval.NEVER) {
+            gapsMsByStateClass
+                    .computeIfAbsent(STATE_CLASSES.ceilingKey(submit.getStateBytes()), _ -> new ArrayList<>())
+                    .add((readyUs - source.stopUs()) / 1e3);
+            if (source.stopUs() >= startUs) {
+                movedStateBytes += submit.getStateBytes();
+                lastMoveEndUs = Math.max(lastMoveEndUs, readyUs);
+            }
+        }
         forcedCutoverCount += target.wasReadyAtStart() ? 0 : 1;
     }
 
@@ -78,6 +114,23 @@ final class ServiceTimes {
 
     Breakdown getServiceGapMs() {
         return Breakdown.of(serviceGaps);
+    }
+
+    /** Returns the classes that have a gap, from the smallest. */
+    Map<String, Percentiles> getServiceGapMsByStateSize() {
+        Map<String, Percentiles> gapsMs = new LinkedHashMap<>();
+        gapsMsByStateClass.forEach((maxBytes, samples) -> gapsMs.put(
+                requireNonNull(STATE_CLASSES.get(maxBytes)),
+                Percentiles.of(samples.stream().mapToDouble(Double::doubleValue))));
+        return gapsMs;
+    }
+
+    /** Returns null if no state moved, or no node was sampled. */
+    @Nullable
+    StateCost measureStateCost(RunUsage usage) {
+        return movedStateBytes == 0 || usage.series().isEmpty()
+                ? null
+                : StateCost.of(movedStateBytes, usage.measureUsage(startUs, lastMoveEndUs));
     }
 
     Breakdown getSourceReleaseMs() {

@@ -11,8 +11,11 @@ import java.util.stream.IntStream;
  * a warm-up that does not wait for the compiler leaves a third of its methods to the first burst (journal/node-cpu.md).
  */
 public final class JitWarmUp {
+    /** The laboratory lowers {@link #ROUND_COUNT} with it for machines that do not vote (journal/full-size-runs.md). */
+    public static final String ROUND_COUNT_PROPERTY = "edgebid.warmUpRounds";
+
     /** With a node's JVM options, a method is compiled at its 24th call, or at a later multiple of 8. */
-    public static final int ROUND_COUNT = 48;
+    public static final int ROUND_COUNT = Integer.getInteger(ROUND_COUNT_PROPERTY, 48);
 
     private static final int ROUNDS_PER_WAIT = 4;
     /** Other threads may keep the compiler busy. */
@@ -25,7 +28,8 @@ public final class JitWarmUp {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         for (int first = 0; first < ROUND_COUNT; first += ROUNDS_PER_WAIT) {
             long startNanos = System.nanoTime();
-            IntStream.range(first, first + ROUNDS_PER_WAIT).forEach(round);
+            IntStream.range(first, Math.min(first + ROUNDS_PER_WAIT, ROUND_COUNT))
+                    .forEach(round);
             if (compiler != null) {
                 // Slow rounds show a busy host, on which the compiler may be waiting for a core.
                 waitUntilIdle(compiler, (System.nanoTime() - startNanos) / 2);
