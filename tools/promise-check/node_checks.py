@@ -73,13 +73,13 @@ class Usage:
                         for machine in range(len(self.city.machines[site]))))
 
 
-def compute_usage(city, tasks, commits, time_us, weights_mib):
+def compute_usage(city, commits, time_us, weights_mib):
     """Returns the Usage of the commitments that are live at time_us. Each model server has weights_mib."""
     usage = Usage(city, weights_mib)
     for commit in itertools.chain(*commits.values()):
         if commit["time_us"] <= time_us < commit["release_us"]:
             usage.apply_change(commit["site"], commit["machine"], commit, 1)
-            if tasks[commit["task"]]["site"] != commit["site"]:
+            if commit["origin"] != commit["site"]:
                 usage.hosted.update({(commit["site"], resource): commit[resource] for resource in RESOURCES})
     return usage
 

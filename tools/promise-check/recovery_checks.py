@@ -59,7 +59,7 @@ def find_excuse(checker, commits, task, fault, deadline_us):
         return "overlapping faults"
     if checker.successes["drain"]:
         return "the session has drains"
-    usage = compute_usage(city, checker.tasks, commits, deadline_us, checker.record.weights_mib)
+    usage = compute_usage(city, commits, deadline_us, checker.record.weights_mib)
     # Half the limit leaves room for any measurement margin.
     has_room = any(site != fault["site"] and sum(city.delays[task["site"], site]) < task["latency_limit_ms"] / 2
                    and usage.fits_site(task, site, UNCONTENDED_FRACTION) for site in city.sites)

@@ -151,7 +151,7 @@ class SessionChecker:
             findings, record.city, record.ledgers, record.summary["end_us"], record.lacked_quorum, self._was_in_flight)
         node_checks.check_commitments(findings, self.tasks, self.executions, commits)
         node_checks.check_weights(findings, record.ledgers, record.weights_mib)
-        usage = node_checks.compute_usage(record.city, self.tasks, commits, record.summary["end_us"], record.weights_mib)
+        usage = node_checks.compute_usage(record.city, commits, record.summary["end_us"], record.weights_mib)
         check_events(self)
         check_policies(self, usage)
         check_conflicts(self)
