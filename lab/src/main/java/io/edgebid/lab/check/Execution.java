@@ -30,8 +30,15 @@ public record Execution(
         long completedUs,
         long endUs,
         long stopUs,
-        @Nullable Reason stopReason) {
+        @Nullable Reason stopReason,
+        StateVersions state) {
     static final long MAX_STEP_INTERVAL_US = 200_000;
+
+    /** The versions are null if the task declares no state, and the final one also if a fault ended it. */
+    public record StateVersions(
+            @Nullable Long restoredVersion,
+            boolean valid,
+            @Nullable Long finalVersion) {}
 
     /** Passes on the executions of one process lifetime. */
     static void parseLog(List<ExecutionLine> lines, Consumer<Execution> consumer) {
@@ -51,8 +58,7 @@ public record Execution(
                 case STEP -> lastStepUs = line.timeUs();
                 case STOP -> {
                     for (ExecutionLine start : startsByTask.getOrDefault(line.task(), List.of())) {
-                        consumer.accept(
-                                of(start, readyUsByTask, completedUsByTask, lastStepUs, line.timeUs(), line.reason()));
+                        consumer.accept(of(start, readyUsByTask, completedUsByTask, lastStepUs, line));
                     }
                     startsByTask.remove(line.task());
                     readyUsByTask.remove(line.task());
@@ -63,7 +69,7 @@ public record Execution(
         }
         for (List<ExecutionLine> starts : startsByTask.values()) {
             for (ExecutionLine start : starts) {
-                consumer.accept(of(start, readyUsByTask, completedUsByTask, lastStepUs, Interval.NEVER, null));
+                consumer.accept(of(start, readyUsByTask, completedUsByTask, lastStepUs, null));
             }
         }
     }
@@ -73,12 +79,13 @@ public record Execution(
             Map<String, Long> readyUsByTask,
             Map<String, Long> completedUsByTask,
             long lastStepUs,
-            long stopUs,
-            @Nullable Reason reason) {
+            @Nullable ExecutionLine stop) {
         if (start.task() == null || start.site() == null || start.machine() == null || start.fencingToken() == null) {
             throw new InvalidInputException(
                     "executions: a start needs task, site, machine and fencing_token, got " + Json.toText(start));
         }
+        long stopUs = stop == null ? Interval.NEVER : stop.timeUs();
+        Reason reason = stop == null ? null : stop.reason();
         long lastWorkUs = Math.max(start.timeUs(), lastStepUs);
         boolean endsAtStop = reason != Reason.LEASE_EXPIRED && stopUs - lastWorkUs <= MAX_STEP_INTERVAL_US;
         return new Execution(
@@ -91,7 +98,11 @@ public record Execution(
                 completedUsByTask.getOrDefault(start.task(), reason == Reason.COMPLETED ? stopUs : Interval.NEVER),
                 endsAtStop ? Math.max(stopUs, lastWorkUs) : lastWorkUs,
                 stopUs,
-                reason);
+                reason,
+                new StateVersions(
+                        start.stateVersion(),
+                        !Boolean.FALSE.equals(start.stateValid()),
+                        stop == null ? null : stop.stateVersion()));
     }
 
     /** Also true if a fault cut its exit short. */

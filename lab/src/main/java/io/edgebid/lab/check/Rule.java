@@ -39,6 +39,10 @@ public enum Rule {
     RETURN_OVERDUE("P3"),
     /** The loss of two nodes of five or more stops a task of their own site on another machine. */
     STOPPED_WITHOUT_QUORUM("P3"),
+    /** A task starts from bytes that were never its state. */
+    STATE_CORRUPT("P3"),
+    /** After a planned move, a task starts from another state than the one with which it stopped. */
+    STATE_OUTDATED("P3"),
     /** No definite answer comes within 2 s. */
     ANSWER_DEADLINE("P4"),
     /** The mean round trip of a placement exceeds its limit. */
@@ -87,6 +91,7 @@ public enum Rule {
                     READY_WITHOUT_MODEL,
                     OVERLAPPING_EXECUTIONS,
                     FENCING_TOKEN_ORDER,
+                    STATE_CORRUPT,
                     LEDGER_DIVERGENCE -> true;
             default -> false;
         };

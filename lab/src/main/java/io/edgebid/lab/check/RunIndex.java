@@ -3,6 +3,7 @@ package io.edgebid.lab.check;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Directory;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunRecord;
@@ -96,7 +97,10 @@ public final class RunIndex {
 
     public boolean hasLargeCheckpoint(String taskId) {
         List<String> taskIds = record.metadata().largeCheckpointTasks();
-        return taskIds != null && taskIds.contains(taskId);
+        TaskTimeline task = tasksById.get(taskId);
+        Submit submit = task == null ? null : task.findSubmit();
+        return (taskIds != null && taskIds.contains(taskId))
+                || (submit != null && submit.getStateBytes() > Checkpoints.MAX_INLINE_BYTES);
     }
 
     boolean hasSimulatedTasks() {

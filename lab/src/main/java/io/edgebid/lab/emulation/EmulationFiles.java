@@ -13,22 +13,27 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
- * The directory through which all nodes of one host learn the links and the current faults.
+ * The directory through which all nodes of one host learn the links, the hardware and the current faults.
  *
  * <p>Each node maps the revision file into memory and compares it before every frame. A change therefore needs no
  * message, and is in force as soon as it is published, even for a node that is paused or starts later.
  */
 public final class EmulationFiles {
     private static final String LINKS_FILE = "links.json";
+    private static final String HARDWARE_FILE = "hardware.json";
     private static final String FAULTS_FILE = "faults.json";
     private static final String REVISION_FILE = "revision";
 
     private final Path directory;
     private final LinkModel model;
     private final ByteBuffer mappedRevision;
-    private long loadedRevision;
+    private volatile LoadedFaults loaded = new LoadedFaults(0, LinkFaults.NONE);
+    private long modelRevision;
+
+    private record LoadedFaults(long revision, LinkFaults faults) {}
 
     /** Opens a directory that {@link #create} has filled. */
     public EmulationFiles(Path directory) throws IOException {
@@ -43,6 +48,10 @@ public final class EmulationFiles {
     public static void create(Path directory, List<Link> links) {
         writeDurably(directory.resolve(LINKS_FILE), links);
         publishFaults(directory, LinkFaults.NONE);
+    }
+
+    public static void writeHardware(Path directory, List<SiteHardware> sites) {
+        writeDurably(directory.resolve(HARDWARE_FILE), sites);
     }
 
     /** Without SYNC, a power loss can leave {@code file} empty, and then no node starts. */
@@ -80,14 +89,42 @@ public final class EmulationFiles {
         }
     }
 
-    /** Returns the model with the faults last published. */
+    /** A site has no limits unless {@link #writeHardware} gave it some. */
+    SiteHardware readHardware(String site) {
+        Path file = directory.resolve(HARDWARE_FILE);
+        return Stream.of(Files.exists(file) ? JsonFiles.read(file, SiteHardware[].class) : new SiteHardware[0])
+                .filter(hardware -> hardware.site().equals(site))
+                .findFirst()
+                .orElse(SiteHardware.createUnlimited(site));
+    }
+
+    Backlog openUplinkBacklog(String site) throws IOException {
+        return new Backlog.Mapped(directory.resolve(site + ".uplink"));
+    }
+
+    /** Returns the faults last published. Thread-safe. */
+    public LinkFaults getCurrentFaults() {
+        return loadFaults().faults();
+    }
+
+    /** Returns the model with the faults last published. For one thread only. */
     LinkModel getCurrentModel() {
-        long revision = mappedRevision.getLong(0);
-        VarHandle.acquireFence();
-        if (revision != loadedRevision) {
-            loadedRevision = revision;
-            model.setFaults(JsonFiles.read(directory.resolve(FAULTS_FILE), LinkFaults.class));
+        LoadedFaults current = loadFaults();
+        if (current.revision() != modelRevision) {
+            modelRevision = current.revision();
+            model.setFaults(current.faults());
         }
         return model;
+    }
+
+    private LoadedFaults loadFaults() {
+        long revision = mappedRevision.getLong(0);
+        VarHandle.acquireFence();
+        LoadedFaults current = loaded;
+        if (revision != current.revision()) {
+            current = new LoadedFaults(revision, JsonFiles.read(directory.resolve(FAULTS_FILE), LinkFaults.class));
+            loaded = current;
+        }
+        return current;
     }
 }

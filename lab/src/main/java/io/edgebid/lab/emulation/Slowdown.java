@@ -19,6 +19,10 @@ public record Slowdown(NodeId node, double syncMs, double processorFraction) {
         checkDecimalRange("processor_fraction", processorFraction, MIN_PROCESSOR_FRACTION, 1);
     }
 
+    public static Slowdown createNone(NodeId node) {
+        return new Slowdown(node, 0, 1);
+    }
+
     /** Returns for how long the process is stopped in each period. */
     public long computeStoppedNanos() {
         return Math.round((1 - processorFraction) * PERIOD_NANOS);

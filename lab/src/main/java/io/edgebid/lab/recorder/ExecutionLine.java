@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * {@code origin}; a start adds its location and token, and a stop its {@code reason}. The events of a model have {@code
  * site}, {@code machine}, {@code model} and {@code memoryMib}.
  *
+ * <p>If its task declares a state, a start has the {@code stateVersion} that it restored and whether that was {@code
+ * stateValid}, and a stop has the last {@code stateVersion}. See {@link io.edgebid.node.executor.StateListener}.
+ *
  * <p>A step is written at least every 200 ms in which all started tasks worked. A preparation is not an execution, and
  * a one-task command has no model events. A process that fails stops with the reason {@code shutdown}, and what it does
  * while its node is paused is not recorded.
@@ -21,8 +24,10 @@ public record ExecutionLine(
         @Nullable Long fencingToken,
         @Nullable Reason reason,
         @Nullable String model,
-        @Nullable Long memoryMib) {
-    /** Creates a line that concerns no model. */
+        @Nullable Long memoryMib,
+        @Nullable Long stateVersion,
+        @Nullable Boolean stateValid) {
+    /** Creates a line that concerns no model and no state. */
     public ExecutionLine(
             long timeUs,
             Event event,
@@ -32,12 +37,17 @@ public record ExecutionLine(
             @Nullable Integer machine,
             @Nullable Long fencingToken,
             @Nullable Reason reason) {
-        this(timeUs, event, task, origin, site, machine, fencingToken, reason, null, null);
+        this(timeUs, event, task, origin, site, machine, fencingToken, reason, null, null, null, null);
     }
 
     public static ExecutionLine ofModel(
             long timeUs, Event event, String site, int machine, String model, long memoryMib) {
-        return new ExecutionLine(timeUs, event, null, null, site, machine, null, null, model, memoryMib);
+        return new ExecutionLine(timeUs, event, null, null, site, machine, null, null, model, memoryMib, null, null);
+    }
+
+    public ExecutionLine withState(long version, @Nullable Boolean valid) {
+        return new ExecutionLine(
+                timeUs, event, task, origin, site, machine, fencingToken, reason, model, memoryMib, version, valid);
     }
 
     /** {@code STEP} means that every task started and not stopped in this file did work. */

@@ -23,6 +23,10 @@ final class LineFormatter {
         appendConstant("reason", line.reason());
         appendString("model", line.model());
         appendOptionalNumber("memory_mib", line.memoryMib());
+        appendOptionalNumber("state_version", line.stateVersion());
+        if (line.stateValid() != null) {
+            appendKey("state_valid").append(line.stateValid());
+        }
         return endLine();
     }
 

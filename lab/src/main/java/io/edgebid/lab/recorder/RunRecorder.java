@@ -7,20 +7,29 @@ import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.lab.recorder.ExecutionLine.Event;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
+import io.edgebid.node.executor.StateListener;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the events of one process lifetime into the lines of the run record. */
-public final class RunRecorder implements NodeObserver {
+public final class RunRecorder implements NodeObserver, StateListener {
     private final String site;
     private final EventLoop loop;
     private final LongUnaryOperator nanosToMicros;
     private final RecordSink sink;
+    /** The executor reports a state just before the worker reports that start or stop. */
+    private final Map<Long, ObservedState> statesByExecutionId = new HashMap<>();
+
     private long negotiationCount;
     private long backgroundCount;
     private long lastSentNanos;
+
+    /** {@code valid} is null for a final state. */
+    private record ObservedState(long version, @Nullable Boolean valid) {}
 
     /** {@code nanosToMicros} converts a reading of {@code loop}'s clock to the record's clock. */
     public RunRecorder(String site, EventLoop loop, LongUnaryOperator nanosToMicros, RecordSink sink) {
@@ -31,8 +40,19 @@ public final class RunRecorder implements NodeObserver {
     }
 
     @Override
+    public void onStateRestored(Assignment assignment, long version, boolean valid) {
+        statesByExecutionId.put(assignment.getExecutionId(), new ObservedState(version, valid));
+    }
+
+    @Override
+    public void onFinalState(Assignment assignment, long version) {
+        // A killed execution can end after its stop line.
+        statesByExecutionId.replace(assignment.getExecutionId(), new ObservedState(version, null));
+    }
+
+    @Override
     public void onExecutionStarted(Assignment assignment, long nowNanos) {
-        sink.writeExecution(new ExecutionLine(
+        ExecutionLine line = new ExecutionLine(
                 nanosToMicros.applyAsLong(nowNanos),
                 Event.START,
                 assignment.getSpec().getId(),
@@ -40,17 +60,19 @@ public final class RunRecorder implements NodeObserver {
                 site,
                 assignment.getMachine(),
                 assignment.getFencingToken(),
-                null));
+                null);
+        ObservedState state = statesByExecutionId.get(assignment.getExecutionId());
+        sink.writeExecution(state == null ? line : line.withState(state.version(), state.valid()));
     }
 
     @Override
     public void onExecutionReady(Assignment assignment, long nowNanos) {
-        writeTaskEvent(Event.READY, assignment, null, nowNanos);
+        sink.writeExecution(createTaskLine(Event.READY, assignment, null, nowNanos));
     }
 
     @Override
     public void onExecutionCompleted(Assignment assignment, long nowNanos) {
-        writeTaskEvent(Event.COMPLETED, assignment, null, nowNanos);
+        sink.writeExecution(createTaskLine(Event.COMPLETED, assignment, null, nowNanos));
     }
 
     @Override
@@ -61,11 +83,13 @@ public final class RunRecorder implements NodeObserver {
 
     @Override
     public void onExecutionStopped(Assignment assignment, StopReason reason, long nowNanos) {
-        writeTaskEvent(Event.STOP, assignment, convertReason(reason), nowNanos);
+        ExecutionLine line = createTaskLine(Event.STOP, assignment, convertReason(reason), nowNanos);
+        ObservedState state = statesByExecutionId.remove(assignment.getExecutionId());
+        sink.writeExecution(state == null || state.valid() != null ? line : line.withState(state.version(), null));
     }
 
-    private void writeTaskEvent(Event event, Assignment assignment, @Nullable Reason reason, long nowNanos) {
-        sink.writeExecution(new ExecutionLine(
+    private ExecutionLine createTaskLine(Event event, Assignment assignment, @Nullable Reason reason, long nowNanos) {
+        return new ExecutionLine(
                 nanosToMicros.applyAsLong(nowNanos),
                 event,
                 assignment.getSpec().getId(),
@@ -73,7 +97,7 @@ public final class RunRecorder implements NodeObserver {
                 null,
                 null,
                 null,
-                reason));
+                reason);
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.emulation.DiskSpec;
 import io.edgebid.lab.emulation.Link;
 import io.edgebid.lab.emulation.LinkModel;
+import io.edgebid.lab.emulation.SiteHardware;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -206,6 +208,18 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                 List<MachineGroup> newMachines, @Nullable DiskSpec newDisk, @Nullable Double newBandwidthMbps) {
             return new CitySite(
                     id, district, latitude, longitude, uplinkMbps, newMachines, newDisk, newBandwidthMbps, toPolicy());
+        }
+
+        public SiteHardware toHardware() {
+            Map<Integer, Double> prefillRates = new TreeMap<>();
+            List<MachineGroup> groups = listGroupsByMachine();
+            for (int machine = 0; machine < groups.size(); machine++) {
+                Double tokensPerS = groups.get(machine).prefillTokensPerS();
+                if (tokensPerS != null) {
+                    prefillRates.put(machine, tokensPerS);
+                }
+            }
+            return new SiteHardware(id, requireNonNullElse(disk, DiskSpec.UNLIMITED), bandwidthMbps, prefillRates);
         }
 
         /** Returns the group of each machine, by machine index. */

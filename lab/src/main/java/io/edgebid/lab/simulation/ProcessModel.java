@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -130,7 +131,8 @@ public final class ProcessModel {
         return openPreparations.size();
     }
 
-    TaskExecutor createExecutor(EventLoop loop, RandomGenerator random) {
+    /** {@code configurer} gets the executor that the returned one wraps. */
+    TaskExecutor createExecutor(EventLoop loop, RandomGenerator random, Consumer<SimulatedExecutor> configurer) {
         Set<TrackedPreparation> preparations = new HashSet<>();
         openPreparations = preparations;
         SimulatedExecutor executor = new SimulatedExecutor(
@@ -152,6 +154,7 @@ public final class ProcessModel {
                     }
                 },
                 (spec, resultCount) -> sizer.chooseSize(spec, resultCount));
+        configurer.accept(executor);
         return new TaskExecutor() {
             @Override
             public ModelStore getModelStore() {

@@ -8,6 +8,7 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.lab.emulation.SiteHardware;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunMetadata;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
@@ -55,11 +56,16 @@ public final class SimulatedCity implements RequestSender {
         this.city = city;
         this.directory = city.toDirectory(settings.processesPerSite());
         this.network = new SimulatedNetwork(this, city.createLinkModel(), random.split());
-        for (Site site : directory.getSites()) {
+        for (CitySite citySite : city.sites()) {
+            Site site = directory.getSite(citySite.id());
+            SiteHardware hardware = citySite.toHardware();
+            if (hardware.bandwidthMbps() != null) {
+                network.setBandwidth(site.id(), hardware.bandwidthMbps());
+            }
             for (int index : site.listNodes()) {
                 NodeSettings nodeSettings = new NodeSettings(
                         new NodeId(site.id(), index), directory, settings.policy(), settings.snapshotInterval());
-                nodesById.put(nodeSettings.id(), new SimulatedNode(this, nodeSettings, random.split()));
+                nodesById.put(nodeSettings.id(), new SimulatedNode(this, nodeSettings, hardware, random.split()));
             }
             clientsBySite.put(site.id(), new SimulatedClient(events, listNodes(site.id())));
         }

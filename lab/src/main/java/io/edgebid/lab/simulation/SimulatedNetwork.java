@@ -1,14 +1,17 @@
 package io.edgebid.lab.simulation;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.emulation.Backlog;
 import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.emulation.LinkModel;
+import io.edgebid.lab.emulation.Uplink;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** Carries frames with the delays and cuts of a {@link LinkModel} and the frame faults of the {@link Conditions}. */
+/** Carries frames with the delays and cuts of a {@link LinkModel}, the queue of each {@link Uplink} and the frame faults of the {@link Conditions}. */
 public final class SimulatedNetwork {
     private record Connection(SimulatedNode sender, SimulatedNode receiver) {}
 
@@ -17,6 +20,8 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     /** For each connection with frames in flight. It delivers in order, so the next frame arrives no earlier. */
     private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+
+    private final Map<String, Uplink> uplinksBySite = new HashMap<>();
 
     private LinkFaults linkFaults = LinkFaults.NONE;
     private Predicate<Transmission> filter = _ -> true;
@@ -37,6 +42,11 @@ public final class SimulatedNetwork {
         links.setFaults(linkFaults);
     }
 
+    /** Makes all that {@code site} sends to other sites share one queue of this rate. */
+    public void setBandwidth(String site, double bandwidthMbps) {
+        uplinksBySite.put(site, new Uplink(bandwidthMbps, Backlog.createLocal()));
+    }
+
     /** Frames for which {@code filter} returns false are lost. */
     public void setFilter(Predicate<Transmission> filter) {
         this.filter = filter;
@@ -54,15 +64,21 @@ public final class SimulatedNetwork {
         NodeId receiver = transmission.receiver();
         Conditions conditions = city.getConditions();
         boolean unreliable = conditions.localFrameFaults() || !transmission.isLocal();
+        long nowNanos = city.getEvents().getNowNanos();
+        Uplink uplink = transmission.isLocal() ? null : uplinksBySite.get(sender.site());
+        OptionalLong uplinkNanos =
+                uplink == null ? OptionalLong.of(0) : uplink.enqueueFrame(transmission.frame(), nowNanos);
         // A peer may name a node that does not exist. The real transport drops a frame to it too.
         if (!city.containsNode(receiver)
+                || uplinkNanos.isEmpty()
                 || !filter.test(transmission)
                 || links.isDropped(sender, receiver)
                 || (unreliable && random.nextDouble() < conditions.lossProbability())) {
             reportEnd(transmission, false);
             return;
         }
-        long arrivalNanos = city.getEvents().getNowNanos()
+        long arrivalNanos = nowNanos
+                + uplinkNanos.getAsLong()
                 + (transmission.isLocal()
                         ? conditions.drawLocalDelayNanos(random)
                         : links.drawDelayNanos(sender.site(), receiver.site(), random));

@@ -10,10 +10,15 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.lab.emulation.EmulatedDisk;
+import io.edgebid.lab.emulation.SiteHardware;
+import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.recorder.RunRecorder;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.node.config.ShutdownTimeouts;
+import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.proto.LogSource;
@@ -41,15 +46,20 @@ public final class SimulatedNode {
 
     private final SimulatedCity city;
     private NodeSettings settings;
+    private final SiteHardware hardware;
     private final SplittableRandom random;
     private final ProcessModel processModel = new ProcessModel();
     private MemoryDisk disk = new MemoryDisk();
     private MemoryDisk backup = new MemoryDisk();
     private long diskStallEndNanos;
+    private Slowdown slowdown;
+    private boolean throttling;
     private Duration wallClockError = Duration.ZERO;
     private NodeProcess process;
 
-    SimulatedNode(SimulatedCity city, NodeSettings settings, SplittableRandom random) {
+    SimulatedNode(SimulatedCity city, NodeSettings settings, SiteHardware hardware, SplittableRandom random) {
+        this.hardware = hardware;
+        this.slowdown = Slowdown.createNone(settings.id());
         this.city = city;
         this.settings = settings;
         this.random = random;
@@ -189,6 +199,28 @@ public final class SimulatedNode {
         diskStallEndNanos = city.getEvents().getNowNanos() + durationNanos;
     }
 
+    /** Applies to this and later processes, until it is replaced. */
+    public void setSlowdown(Slowdown newSlowdown) {
+        if (!slowdown.equals(newSlowdown)) {
+            reportEvent(newSlowdown.toString());
+            slowdown = newSlowdown;
+            if (!throttling) {
+                startThrottlingPeriod();
+            }
+        }
+    }
+
+    private void startThrottlingPeriod() {
+        long stoppedNanos = slowdown.computeStoppedNanos();
+        throttling = stoppedNanos > 0;
+        if (throttling) {
+            VirtualLoop loop = process.loop;
+            loop.setThrottled(true);
+            city.getEvents().schedule(stoppedNanos, () -> loop.setThrottled(false));
+            city.getEvents().schedule(Slowdown.PERIOD_NANOS, this::startThrottlingPeriod);
+        }
+    }
+
     /** Changes the node's directory. {@code onReplaced} runs once no process of this node uses the old one. */
     void replaceSite(Site declaration, Runnable onReplaced) {
         Directory directory = new Directory(settings.directory().getSites().stream()
@@ -254,7 +286,7 @@ public final class SimulatedNode {
     }
 
     /** One process lifetime. */
-    private final class NodeProcess implements Network {
+    private final class NodeProcess implements Network, EmulatedDisk.Environment {
         final VirtualLoop loop = new VirtualLoop(city.getEvents(), random, this::handleFatalError);
         final Set<Consumer<ClientReply>> openCalls = new LinkedHashSet<>();
         final List<Runnable> reloadListeners = new ArrayList<>();
@@ -267,10 +299,15 @@ public final class SimulatedNode {
                     loop,
                     clockNanos -> loop.toVirtualNanos(clockNanos) / 1000,
                     city.getCollector().createSink(getId(), loop));
-            Platform platform = new Platform(loop, this, disk, random.split(), this::handleFatalError)
+            Disk emulatedDisk = new EmulatedDisk(disk, hardware.disk(), this, random);
+            Platform platform = new Platform(loop, this, emulatedDisk, random.split(), this::handleFatalError)
                     .withWallClock(() -> START_TIME.plus(wallClockError).plusNanos(loop.getVirtualNanos()))
                     .withRecoverableErrorHandler(this::handleRecoverableError);
-            node = new Node(settings, platform, processModel.createExecutor(loop, random), recorder);
+            TaskExecutor executor = processModel.createExecutor(loop, random, simulated -> {
+                simulated.setStateListener(recorder);
+                hardware.applyPrefillRates(simulated, city.getDirectory().listMachines(getId()));
+            });
+            node = new Node(settings, platform, executor, recorder);
             loop.dispatch(() -> loop.block(bootDelayNanos + 1));
             loop.execute(node::start);
         }
@@ -297,6 +334,27 @@ public final class SimulatedNode {
         /** Connections are not simulated: a send never waits for a handshake. */
         @Override
         public void keepConnected(Collection<NodeId> nodes) {}
+
+        @Override
+        public long getNowNanos() {
+            return loop.getVirtualNanos();
+        }
+
+        /** A blocked task is ahead of the event queue, and its writes must not delay those that are really earlier. */
+        @Override
+        public long getArrivalNanos() {
+            return city.getEvents().getNowNanos();
+        }
+
+        @Override
+        public void sleepNanos(long durationNanos) {
+            loop.block(durationNanos);
+        }
+
+        @Override
+        public Slowdown getSlowdown() {
+            return slowdown;
+        }
 
         void acceptRequest(ClientRequest request, Consumer<ClientReply> sendReply) {
             if (loop.isKilled()) {

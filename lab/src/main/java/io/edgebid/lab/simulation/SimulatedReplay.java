@@ -144,6 +144,7 @@ public final class SimulatedReplay implements ReplayTarget {
     @Override
     public void applyLinkFaults(LinkFaults faults, Runnable onApplied) {
         city.getNetwork().setLinkFaults(faults);
+        city.listNodes().forEach(node -> node.setSlowdown(faults.getSlowdown(node.getId())));
         onApplied.run();
     }
 

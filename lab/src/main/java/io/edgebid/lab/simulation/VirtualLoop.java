@@ -34,6 +34,7 @@ final class VirtualLoop implements EventLoop {
     private boolean busy;
 
     private boolean paused;
+    private boolean throttled;
     private long stoppedClockNanos;
     private long killNanos = Long.MAX_VALUE;
 
@@ -120,6 +121,12 @@ final class VirtualLoop implements EventLoop {
         events.schedule(0, this::runTasks);
     }
 
+    /** Holds tasks back as a pause does, but independently of one. */
+    void setThrottled(boolean throttled) {
+        this.throttled = throttled;
+        events.schedule(0, this::runTasks);
+    }
+
     /** Pauses this loop, and leaves the pause out of its clock. Timers that are due meanwhile fire at its end. */
     void pauseWithClock(long durationNanos) {
         setPaused(true);
@@ -149,7 +156,7 @@ final class VirtualLoop implements EventLoop {
     }
 
     private void runTasks() {
-        for (int taskCount = 0; !busy && !paused && !isKilled() && !tasks.isEmpty(); taskCount++) {
+        for (int taskCount = 0; !busy && !paused && !throttled && !isKilled() && !tasks.isEmpty(); taskCount++) {
             if (taskCount == MAX_TASK_COUNT_PER_INSTANT) {
                 throw new IllegalStateException("livelock: " + taskCount + " tasks ran while no time passed");
             }

@@ -255,6 +255,16 @@ public final class RecordBuilder {
         return reason == null ? this : addStop(task, endMs, reason);
     }
 
+    /** Gives the start and any stop of the last execution a state. */
+    public RecordBuilder setStateVersions(long restoredVersion, boolean valid, long finalVersion) {
+        executionLogs.getLast().replaceAll(line -> switch (line.event()) {
+            case START -> line.withState(restoredVersion, valid);
+            case STOP -> line.withState(finalVersion, null);
+            default -> line;
+        });
+        return this;
+    }
+
     /** Makes the last execution ready. */
     public RecordBuilder addReady(long timeMs) {
         return addTaskEvent(timeMs, ExecutionLine.Event.READY);

@@ -19,6 +19,7 @@ class LineFormatterTest {
         for (ExecutionLine line : List.of(
                 new ExecutionLine(1, Event.START, TASK_ID, "origin", "host", 3, Long.MAX_VALUE, null),
                 ExecutionLine.ofModel(1, Event.MODEL_LOADED, "host", 3, TASK_ID, 4096),
+                new ExecutionLine(1, Event.START, TASK_ID, "origin", "host", 3, 4L, null).withState(9, false),
                 new ExecutionLine(2, Event.STEP, null, null, null, null, null, null),
                 new ExecutionLine(3, Event.STOP, TASK_ID, "origin", null, null, null, Reason.LEASE_EXPIRED))) {
             assertThat(formatter.formatExecution(line)).isEqualTo(Json.toText(line) + "\n");

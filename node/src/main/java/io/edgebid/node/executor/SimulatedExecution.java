@@ -10,18 +10,25 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /** Computes, from a {@link WorkProfile}, how many results a task has produced. */
 final class SimulatedExecution implements Execution {
+    /** A declared state is reported once a second, and also on request and at the end. */
+    private static final long SNAPSHOT_INTERVAL_MS = 1000;
+
+    private final Assignment assignment;
     private final TaskSpec spec;
     private final SimulatedInstance instance;
     private final FaultInjector faults;
     private final SimulatedStates.Sizer sizer;
+    private final StateListener listener;
     private final Fault fault;
     private final long startNanos;
     private long advancedNanos;
     private long emittedResultCount;
+    private long emittedVersion;
     private Progress progress;
 
     /** {@code instance} has been given the assignment's state. */
@@ -30,7 +37,11 @@ final class SimulatedExecution implements Execution {
             SimulatedInstance instance,
             FaultInjector faults,
             SimulatedStates.Sizer sizer,
+            StateListener listener,
             long nowNanos) {
+        this.assignment = assignment;
+        this.listener = listener;
+        this.emittedVersion = instance.getVersion();
         this.spec = assignment.getSpec();
         this.instance = instance;
         this.faults = faults;
@@ -94,6 +105,13 @@ final class SimulatedExecution implements Execution {
         if (progress.phase() != EXECUTION_PHASE_READY) {
             return;
         }
+        StateImage image = instance.getImage();
+        if (image != null) {
+            if (requested || computeVersion() - emittedVersion >= SNAPSHOT_INTERVAL_MS) {
+                progress = new Progress(EXECUTION_PHASE_READY, progress.slots(), takeSnapshot(image));
+            }
+            return;
+        }
         long resultCount = countResults();
         int size = sizer.chooseSize(spec, resultCount);
         if ((size > 0 || requested) && resultCount != emittedResultCount) {
@@ -103,20 +121,41 @@ final class SimulatedExecution implements Execution {
         }
     }
 
+    private ByteString takeSnapshot(StateImage image) {
+        emittedVersion = computeVersion();
+        return image.takeSnapshot(emittedVersion, countResults());
+    }
+
+    private long computeVersion() {
+        return instance.getVersion() + TimeUnit.NANOSECONDS.toMillis(computeWorkNanos());
+    }
+
     private long countResults() {
-        long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
         WorkProfile profile = instance.getProfile();
-        return profile.countResults(profile.computeWorkNanos(instance.getResultCount())
-                + Math.max(0, workEndNanos - instance.getReadyNanos()));
+        return profile.countResults(profile.computeWorkNanos(instance.getResultCount()) + computeWorkNanos());
+    }
+
+    private long computeWorkNanos() {
+        long workEndNanos = startNanos + Math.min(advancedNanos - startNanos, fault.notReadyDelayNanos());
+        return Math.max(0, workEndNanos - instance.getReadyNanos());
     }
 
     private void end(String failure) {
         if (progress.hasEnded()) {
             return;
         }
+        ByteString state = createFinalState();
         instance.release();
-        long resultCount = countResults();
-        ByteString state = SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
         progress = new Progress(EXECUTION_PHASE_STOPPED, progress.slots(), state, "", "", "", failure);
+    }
+
+    private ByteString createFinalState() {
+        StateImage image = instance.getImage();
+        if (image == null) {
+            long resultCount = countResults();
+            return SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
+        }
+        listener.onFinalState(assignment, computeVersion());
+        return takeSnapshot(image);
     }
 }

@@ -2,12 +2,15 @@ package io.edgebid.node.executor;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.executor.FaultInjector.Fault;
 import io.edgebid.node.platform.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 
 /**
@@ -21,6 +24,8 @@ public final class SimulatedExecutor implements TaskExecutor {
     private final EventLoop loop;
     private final FaultInjector faults;
     private final SimulatedStates.Sizer sizer;
+    private final Map<Integer, PrefillScheduler> prefillSchedulersByMachine = new HashMap<>();
+    private StateListener stateListener = StateListener.NONE;
 
     public SimulatedExecutor(EventLoop loop) {
         this(loop, (_, _) -> Fault.NONE, SimulatedStates.Sizer.FINAL_ONLY);
@@ -30,6 +35,15 @@ public final class SimulatedExecutor implements TaskExecutor {
         this.loop = loop;
         this.faults = faults;
         this.sizer = sizer;
+    }
+
+    /** Makes all later restores on {@code machine} share this rate. Without it, each has that of its model. */
+    public void setPrefillRate(int machine, double tokensPerS) {
+        prefillSchedulersByMachine.put(machine, new PrefillScheduler(loop, tokensPerS));
+    }
+
+    public void setStateListener(StateListener stateListener) {
+        this.stateListener = stateListener;
     }
 
     @Override
@@ -56,28 +70,28 @@ public final class SimulatedExecutor implements TaskExecutor {
     }
 
     private SimulatedInstance createInstance(Assignment assignment, long nowNanos) throws StartException {
+        TaskSpec spec = assignment.getSpec();
+        DeclaredWork work = DeclaredWork.parseParameters(spec.getParameters());
         // A simulation needs no device, so a task with too many slots to list runs without indexes.
-        List<Integer> slots = assignment.getSpec().getAcceleratorSlots() > SlotAllocator.MAX_SLOTS_PER_EXECUTION
+        List<Integer> slots = spec.getAcceleratorSlots() > SlotAllocator.MAX_SLOTS_PER_EXECUTION
                 ? List.of()
                 : slotAllocator.allocate(assignment);
+        SimulatedModels.Model model = models.acquireModel(assignment, nowNanos);
+        PrefillScheduler scheduler = prefillSchedulersByMachine.get(assignment.getMachine());
+        Prefill prefill = scheduler == null
+                ? new PrivatePrefill(loop, WorkProfile.of(spec).prefillNanosPerToken(), model.getLoadedNanos())
+                : scheduler.createPrefill(model.getLoadedNanos());
         return new SimulatedInstance(
-                WorkProfile.of(assignment.getSpec()),
-                models.acquireModel(assignment, nowNanos),
-                slots,
-                () -> slotAllocator.release(assignment.getMachine(), slots));
+                spec, work, model, prefill, slots, () -> slotAllocator.release(assignment.getMachine(), slots));
     }
 
     private Execution startExecution(
             Assignment assignment, SimulatedInstance instance, long nowNanos, LongConsumer onChanged) {
-        instance.restoreState(assignment.getCheckpoint().getState(), nowNanos);
-        notifyAt(instance.getReadyNanos(), nowNanos, onChanged);
-        return new SimulatedExecution(assignment, instance, faults, sizer, nowNanos);
-    }
-
-    private void notifyAt(long dueNanos, long nowNanos, LongConsumer onChanged) {
-        if (dueNanos > nowNanos) {
-            loop.schedule(dueNanos - nowNanos, () -> onChanged.accept(loop.nanoTime()));
+        instance.restoreState(assignment.getCheckpoint().getState(), nowNanos, () -> onChanged.accept(loop.nanoTime()));
+        if (instance.getImage() != null) {
+            stateListener.onStateRestored(assignment, instance.getVersion(), instance.isStateValid());
         }
+        return new SimulatedExecution(assignment, instance, faults, sizer, stateListener, nowNanos);
     }
 
     private final class Preparation implements PreparedExecution {
@@ -91,16 +105,15 @@ public final class SimulatedExecutor implements TaskExecutor {
             this.onChanged = onChanged;
             this.startNanos = nowNanos;
             this.failureDelayNanos = faults.choosePreparationFailureDelayNanos(assignment);
-            if (failureDelayNanos != Fault.NEVER) {
-                notifyAt(nowNanos + failureDelayNanos, nowNanos, onChanged);
+            if (failureDelayNanos != Fault.NEVER && failureDelayNanos > 0) {
+                loop.schedule(failureDelayNanos, () -> onChanged.accept(loop.nanoTime()));
             }
             update(assignment.getCheckpoint().getState(), nowNanos);
         }
 
         @Override
         public void update(ByteString state, long nowNanos) {
-            instance.restoreState(state, nowNanos);
-            notifyAt(instance.getReadyNanos(), nowNanos, onChanged);
+            instance.prepareState(state, nowNanos, () -> onChanged.accept(loop.nanoTime()));
         }
 
         @Override

@@ -1,28 +1,43 @@
 package io.edgebid.node.executor;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a simulated task has on its machine, from its preparation to its end: slots, a model and a prefilled transcript. */
+/** What a simulated task has on its machine, from its preparation to its end: slots, a model, its state and its context. */
 final class SimulatedInstance {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedInstance.class);
 
     private final WorkProfile profile;
+    private final DeclaredWork work;
     private final SimulatedModels.Model model;
+    private final Prefill prefill;
     private final List<Integer> slots;
     private final Runnable slotReleaser;
+    private final @Nullable StateImage image;
+    private boolean restored;
+    private boolean stateValid;
     private long resultCount;
-    private long readyNanos;
+    private long version;
 
-    SimulatedInstance(WorkProfile profile, SimulatedModels.Model model, List<Integer> slots, Runnable slotReleaser) {
-        this.profile = profile;
+    SimulatedInstance(
+            TaskSpec spec,
+            DeclaredWork work,
+            SimulatedModels.Model model,
+            Prefill prefill,
+            List<Integer> slots,
+            Runnable slotReleaser) {
+        this.profile = WorkProfile.of(spec);
+        this.work = work;
         this.model = model;
+        this.prefill = prefill;
         this.slots = slots;
         this.slotReleaser = slotReleaser;
-        this.readyNanos = model.getLoadedNanos();
+        this.image = work.stateBytes() == 0 ? null : new StateImage(spec.getId(), work);
     }
 
     WorkProfile getProfile() {
@@ -33,46 +48,90 @@ final class SimulatedInstance {
         return slots;
     }
 
+    /** Returns null if the task declares no state. */
+    @Nullable
+    StateImage getImage() {
+        return image;
+    }
+
     /** Returns the number of results in the latest restored state. */
     long getResultCount() {
         return resultCount;
     }
 
-    /** Returns when the model is loaded and the latest state restored. */
+    /** Returns the version of the latest restored state, if the task declares one. */
+    long getVersion() {
+        return version;
+    }
+
+    boolean isStateValid() {
+        return stateValid;
+    }
+
+    /** Returns when the model is loaded and the latest state restored, or {@link Long#MAX_VALUE} if that is not known yet. */
     long getReadyNanos() {
-        return readyNanos;
+        return prefill.getEndNanos();
     }
 
     boolean isReady(long nowNanos) {
-        return model.isLoaded(nowNanos) && nowNanos >= readyNanos;
+        return model.isLoaded(nowNanos) && nowNanos >= getReadyNanos();
     }
 
-    /** Prefills what {@code state} adds to the transcript, or all of it if that ends sooner. */
-    void restoreState(ByteString state, long nowNanos) {
-        long newResultCount = readResultCount(state);
-        long fromScratchNanos =
-                Math.max(nowNanos, model.getLoadedNanos()) + profile.computePrefillNanos(0, newResultCount);
-        readyNanos = newResultCount < resultCount
-                ? fromScratchNanos
-                : Math.min(
-                        fromScratchNanos,
-                        Math.max(nowNanos, readyNanos) + profile.computePrefillNanos(resultCount, newResultCount));
-        resultCount = newResultCount;
+    /** As {@link #restoreState}, but a declared context is part of the state, and is not prefilled before that arrives. */
+    void prepareState(ByteString state, long nowNanos, Runnable onReady) {
+        if (image != null && state.isEmpty()) {
+            prefill.notifyAtEnd(nowNanos, onReady);
+        } else {
+            restoreState(state, nowNanos, onReady);
+        }
+    }
+
+    /**
+     * Verifies {@code state}, and prefills what it adds to the context, or all of that if it ends sooner. {@code
+     * onReady} runs later, if the instance is not ready at once.
+     */
+    void restoreState(ByteString state, long nowNanos, Runnable onReady) {
+        long previousResultCount = resultCount;
+        long previousVersion = version;
+        readState(state);
+        long totalTokenCount =
+                work.contextTokens() > 0 ? work.contextTokens() : profile.countPrefillTokens(0, resultCount);
+        if (!restored || resultCount < previousResultCount || version < previousVersion) {
+            prefill.restart(totalTokenCount, nowNanos);
+        } else {
+            prefill.addTokens(countNewTokens(previousResultCount, previousVersion), totalTokenCount, nowNanos);
+        }
+        restored = true;
+        prefill.notifyAtEnd(nowNanos, onReady);
     }
 
     void release() {
+        prefill.cancel();
         model.release();
         slotReleaser.run();
     }
 
-    private static long readResultCount(ByteString state) {
-        OptionalLong resultCount = SimulatedStates.readResultCount(state);
-        if (resultCount.isEmpty() && !state.isEmpty()) {
+    private void readState(ByteString state) {
+        OptionalLong stateResultCount = SimulatedStates.readResultCount(state);
+        OptionalLong stateVersion = image == null ? OptionalLong.of(0) : image.restoreCopy(state);
+        boolean usable = stateResultCount.isPresent() && stateVersion.isPresent();
+        resultCount = usable ? stateResultCount.getAsLong() : 0;
+        version = usable ? stateVersion.getAsLong() : 0;
+        stateValid = usable || state.isEmpty();
+        if (!stateValid) {
             // Results can be recomputed, whereas an exception would stop every machine that gets this task.
             LOG.warn(
-                    "A task starts from the beginning: its checkpoint of {} bytes is not that of a simulated task",
+                    "A task starts from the beginning: its checkpoint of {} bytes is not that of this simulated task",
                     state.size());
         }
-        return resultCount.orElse(0);
+    }
+
+    /** A declared context changes by the same fraction as the declared state. */
+    private long countNewTokens(long previousResultCount, long previousVersion) {
+        if (image == null || work.contextTokens() == 0) {
+            return profile.countPrefillTokens(previousResultCount, resultCount);
+        }
+        double changedBytes = work.changedBytesPerS() * ((version - previousVersion) / 1e3);
+        return Math.round(work.contextTokens() * Math.min(1, changedBytes / work.stateBytes()));
     }
 }

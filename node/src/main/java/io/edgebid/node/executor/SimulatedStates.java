@@ -10,9 +10,9 @@ import java.util.SplittableRandom;
 /** The state of a simulated task: a version byte and the 64-bit count of results, then any padding. */
 public final class SimulatedStates {
     private static final byte VERSION = 1;
-    private static final int HEADER_BYTES = 1 + Long.BYTES;
+    static final int HEADER_BYTES = 1 + Long.BYTES;
 
-    /** Decides how large a task's state is. */
+    /** Decides how large the state of a task is that declares none. */
     @FunctionalInterface
     public interface Sizer {
         /** Costs a benchmark no ledger writes. */
@@ -43,11 +43,13 @@ public final class SimulatedStates {
                 : OptionalLong.empty();
     }
 
+    static ByteBuffer putHeader(ByteBuffer output, long resultCount) {
+        return output.put(VERSION).putLong(resultCount);
+    }
+
     static ByteString createState(TaskSpec spec, long resultCount, int size) {
-        ByteString header = ByteString.copyFrom(ByteBuffer.allocate(HEADER_BYTES)
-                .put(VERSION)
-                .putLong(resultCount)
-                .flip());
+        ByteString header = ByteString.copyFrom(
+                putHeader(ByteBuffer.allocate(HEADER_BYTES), resultCount).flip());
         if (size <= HEADER_BYTES) {
             return header;
         }

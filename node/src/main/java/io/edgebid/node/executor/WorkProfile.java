@@ -70,12 +70,13 @@ record WorkProfile(
     }
 
     /**
-     * Returns the time to prefill the transcript between two counts of results again, which is faster than transferring
-     * its key-value cache.
+     * Returns the length of the transcript between two counts of results. Prefilling it again is faster than
+     * transferring its key-value cache.
      */
-    long computePrefillNanos(long fromResultCount, long toResultCount) {
-        return Math.min(countTokens(toResultCount) - countTokens(fromResultCount), CONTEXT_TOKEN_COUNT)
-                * prefillNanosPerToken;
+    long countPrefillTokens(long fromResultCount, long toResultCount) {
+        return prefillNanosPerToken == 0
+                ? 0
+                : Math.min(countTokens(toResultCount) - countTokens(fromResultCount), CONTEXT_TOKEN_COUNT);
     }
 
     private long countTokens(long resultCount) {

@@ -1,0 +1,83 @@
+package io.edgebid.lab.emulation;
+
+import io.edgebid.core.model.NodeId;
+import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.platform.Disk;
+import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.Network;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.DatagramChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+
+/** Applies its site's {@link SiteHardware}, and a slow disk, to one real node. */
+public final class HardwareEmulator implements EmulatedDisk.Environment {
+    private final ResolvedConfig config;
+    private final NodeId id;
+    private final EmulationFiles files;
+    private final SiteHardware hardware;
+    private final LongSupplier clock;
+
+    /** {@code clock} gives Unix time in nanoseconds, on any thread. */
+    public HardwareEmulator(ResolvedConfig config, EmulationFiles files, LongSupplier clock) {
+        this.config = config;
+        this.id = config.settings().id();
+        this.files = files;
+        this.hardware = files.readHardware(id.site());
+        this.clock = clock;
+    }
+
+    public Disk wrapDisk(Disk disk) {
+        return new EmulatedDisk(disk, hardware.disk(), this, new Random());
+    }
+
+    /** With {@code singleHost}, the site's nodes share their queue in memory, and otherwise through its peer ports. */
+    public Network wrapNetwork(Network network, EventLoop loop, boolean singleHost) throws IOException {
+        Double bandwidthMbps = hardware.bandwidthMbps();
+        if (bandwidthMbps == null) {
+            return network;
+        }
+        Backlog backlog = singleHost
+                ? files.openUplinkBacklog(id.site())
+                : new ReplicatedBacklog(
+                        DatagramChannel.open().bind(config.peerListenAddress()), listSitePeers(), clock);
+        return new ShapedNetwork(network, id.site(), new Uplink(bandwidthMbps, backlog), loop, clock);
+    }
+
+    public void applyPrefillRates(SimulatedExecutor executor) {
+        hardware.applyPrefillRates(executor, config.settings().directory().listMachines(id));
+    }
+
+    @Override
+    public long getNowNanos() {
+        return clock.getAsLong();
+    }
+
+    @Override
+    public void sleepNanos(long durationNanos) throws InterruptedIOException {
+        try {
+            Thread.sleep(Duration.ofNanos(durationNanos));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("an emulated sync was interrupted");
+        }
+    }
+
+    @Override
+    public Slowdown getSlowdown() {
+        return files.getCurrentFaults().getSlowdown(id);
+    }
+
+    private List<InetSocketAddress> listSitePeers() {
+        return config.peers().entrySet().stream()
+                .filter(peer ->
+                        peer.getKey().site().equals(id.site()) && !peer.getKey().equals(id))
+                .map(peer -> peer.getValue().address())
+                .toList();
+    }
+}
