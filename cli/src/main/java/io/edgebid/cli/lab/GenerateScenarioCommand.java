@@ -40,7 +40,8 @@ final class GenerateScenarioCommand implements Callable<Integer> {
             paramLabel = "NAME",
             description = "stadium (default), small, herding, surge, non_metric,"
                     + " equidistant, overload, fragmented, sustained, single_origin,"
-                    + " repeated_bursts, match_night, tight_limits, many_models, wide or dense.")
+                    + " repeated_bursts, match_night, tight_limits, many_models, wide, dense,"
+ + " metro, metro_small, large_states, long_chats or thin_uplinks.")
     Shape shape = Shape.STADIUM;
 
     @Option(
@@ -71,9 +72,37 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Option(names = "--scarce", paramLabel = "NAME", description = "slots, memory or uplink.")
     GeneratorSettings.@Nullable ScarceResource scarceResource;
 
-    @Option(names = "--mixed-machines", description = "Machines of 2 to 16 slots instead of 8.")
+    @Option(names = "--mixed-machines", description = "Machines of a quarter to twice the slots.")
     @Nullable
     Boolean mixedMachines;
+
+    @Option(names = "--slots-per-machine", paramLabel = "N", description = "Slots of a machine, from 8 to 400.")
+    @Nullable
+    Integer slotsPerMachine;
+
+    @Option(names = "--rack-size", paramLabel = "N", description = "Most machines in a rack; 0 for no racks.")
+    @Nullable
+    Integer rackSize;
+
+    @Option(names = "--prefill-tokens-per-s", paramLabel = "X", description = "A machine's shared prefill rate; 0 for none.")
+    @Nullable
+    Double prefillTokensPerS;
+
+    @Option(names = "--bandwidth-fraction", paramLabel = "X", description = "A site's bandwidth divided by its uplink; 0 for no limit.")
+    @Nullable
+    Double bandwidthFraction;
+
+    @Option(names = "--slow-disk-fraction", paramLabel = "X", description = "Fraction of sites whose syncs take 3.5 ms.")
+    @Nullable
+    Double slowDiskFraction;
+
+    @Option(names = "--state-scale", paramLabel = "X", description = "Multiplies the cameras' large states; 0 for no states.")
+    @Nullable
+    Double stateScale;
+
+    @Option(names = "--context-scale", paramLabel = "X", description = "Multiplies the chats' contexts; 0 for none.")
+    @Nullable
+    Double contextScale;
 
     @Option(names = "--task-sizes", paramLabel = "NAME", description = "small, mixed or large.")
     GeneratorSettings.@Nullable TaskSizes taskSizes;
@@ -110,6 +139,10 @@ final class GenerateScenarioCommand implements Callable<Integer> {
             description = "Submit only at a tenth of the origins, and offload only from the others.")
     @Nullable
     Boolean splitOrigins;
+
+    @Option(names = "--uneven-origins", description = "The k-th origin sends with a weight of 1 / k.")
+    @Nullable
+    Boolean unevenOrigins;
 
     @Option(names = "--requests", paramLabel = "N", description = "Number of requests in all bursts.")
     @Nullable
@@ -149,7 +182,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Nullable
     Double cancelFraction;
 
-    @Option(names = "--faults", paramLabel = "NAME", description = "none, machine, site or region.")
+    @Option(names = "--faults", paramLabel = "NAME", description = "none, machine, site, region or power.")
     GeneratorSettings.@Nullable Faults faults;
 
     @Mixin
@@ -186,6 +219,14 @@ final class GenerateScenarioCommand implements Callable<Integer> {
         settings.areaScale = requireNonNullElse(areaScale, settings.areaScale);
         settings.scarceResource = requireNonNullElse(scarceResource, settings.scarceResource);
         settings.mixedMachines = requireNonNullElse(mixedMachines, settings.mixedMachines);
+        settings.slotsPerMachine = requireNonNullElse(slotsPerMachine, settings.slotsPerMachine);
+        settings.rackSize = requireNonNullElse(rackSize, settings.rackSize);
+        settings.prefillTokensPerS = requireNonNullElse(prefillTokensPerS, settings.prefillTokensPerS);
+        settings.bandwidthFraction = requireNonNullElse(bandwidthFraction, settings.bandwidthFraction);
+        settings.slowDiskFraction = requireNonNullElse(slowDiskFraction, settings.slowDiskFraction);
+        settings.stateScale = requireNonNullElse(stateScale, settings.stateScale);
+        settings.contextScale = requireNonNullElse(contextScale, settings.contextScale);
+        settings.unevenOrigins = requireNonNullElse(unevenOrigins, settings.unevenOrigins);
         settings.taskSizes = requireNonNullElse(taskSizes, settings.taskSizes);
         settings.modelVariantCount = requireNonNullElse(modelVariantCount, settings.modelVariantCount);
         settings.emptySite = requireNonNullElse(emptySite, settings.emptySite);

@@ -305,6 +305,11 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             checkRange("accelerator_slots", acceleratorSlots, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
             checkRange("memory_mib", memoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
         }
+
+        /** Returns machines of the same capacity. */
+        public MachineGroup copyAs(int newCount, @Nullable String newRack, @Nullable Double newPrefillTokensPerS) {
+            return new MachineGroup(newCount, acceleratorSlots, memoryMib, devices, newRack, newPrefillTokensPerS);
+        }
     }
 
     /** An undirected link; {@code jitterMs} defaults to 0. */

@@ -89,7 +89,7 @@ public record Scenario(City city, List<PinnedSubmit> preload, List<WorkloadEvent
         JsonFiles.writeLines(directory.resolve(compressed ? COMPRESSED_WORKLOAD_FILE : WORKLOAD_FILE), listEvents());
     }
 
-    private List<WorkloadEvent> listEvents() {
+    public List<WorkloadEvent> listEvents() {
         return Stream.concat(preload.stream().map(PinnedSubmit::event), timedEvents.stream())
                 .toList();
     }

@@ -1,6 +1,7 @@
 package io.edgebid.lab.scenario.generator;
 
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.lab.emulation.DiskSpec;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -19,8 +20,10 @@ import java.util.stream.IntStream;
 
 /** Lays out sites on a plane whose unit is a millisecond of round trip, and links them. */
 final class CityGenerator {
-    static final int SLOTS_PER_MACHINE = 8;
+    static final int DEFAULT_SLOTS_PER_MACHINE = 8;
 
+    private static final int MIN_RACK_COUNT = 3;
+    private static final DiskSpec SLOW_DISK = new DiskSpec(3.5, 10.0, 400.0);
     private static final double DEFAULT_WIDTH_MS = 54;
     private static final double HOP_MS = 1.5;
     private static final double JITTER_MS = 0.2;
@@ -76,19 +79,24 @@ final class CityGenerator {
         int machineCount = settings.emptySite && index == settings.originCount
                 ? settings.maxMachineCount
                 : random.nextInt(settings.minMachineCount, settings.maxMachineCount + 1);
-        int memoryMibPerSlot = settings.scarceResource == ScarceResource.MEMORY ? 10_240 : 20_480;
+        int memoryMibPerSlot = settings.scaleMemoryMib(settings.scarceResource == ScarceResource.MEMORY ? 10_240 : 20_480);
         List<MachineGroup> groups = new ArrayList<>();
         int slotCount = 0;
         while (machineCount > 0) {
             int count = settings.mixedMachines ? random.nextInt(1, machineCount + 1) : machineCount;
-            int slots = settings.mixedMachines ? 2 << random.nextInt(4) : SLOTS_PER_MACHINE;
+            int slots = settings.mixedMachines ? (settings.slotsPerMachine << random.nextInt(4)) / 4 : settings.slotsPerMachine;
             groups.add(new MachineGroup(count, slots, slots * memoryMibPerSlot));
             machineCount -= count;
             slotCount += count * slots;
         }
         int uplinkMbpsPerSlot = settings.scarceResource == ScarceResource.UPLINK ? 4 : random.nextInt(9, 13);
         String district = index < settings.originCount ? "stadium" : "district-" + hubs.indexOf(findNearestHub(index));
-        return CitySite.of(formatSiteId(index), district, slotCount * uplinkMbpsPerSlot, groups)
+        int uplinkMbps = slotCount * uplinkMbpsPerSlot;
+        return CitySite.of(formatSiteId(index), district, uplinkMbps, groups)
+                .withHardware(
+                        splitIntoRacks(groups),
+                        settings.slowDiskFraction > 0 && random.nextDouble() < settings.slowDiskFraction ? SLOW_DISK : null,
+                        settings.bandwidthFraction == 0 ? null : settings.bandwidthFraction * uplinkMbps)
                 .withPolicy(new SitePolicy(
                         settings.highWatermark,
                         settings.lowWatermark,
@@ -97,6 +105,28 @@ final class CityGenerator {
                         null,
                         null,
                         null));
+    }
+
+    /** Deals each group's machines out to the racks, and gives them their prefill rate. */
+    private List<MachineGroup> splitIntoRacks(List<MachineGroup> groups) {
+        int machineCount = groups.stream().mapToInt(MachineGroup::count).sum();
+        int rackCount =
+                settings.rackSize == 0 ? 1 : Math.max(MIN_RACK_COUNT, Math.ceilDiv(machineCount, settings.rackSize));
+        Double prefillTokensPerS = settings.prefillTokensPerS == 0 ? null : settings.prefillTokensPerS;
+        List<MachineGroup> racked = new ArrayList<>();
+        int dealtCount = 0;
+        for (MachineGroup group : groups) {
+            for (int index = 0; index < Math.min(rackCount, group.count()); index++) {
+                String rack = settings.rackSize == 0 ? null : formatRack((dealtCount + index) % rackCount);
+                racked.add(group.copyAs(Math.ceilDiv(group.count() - index, rackCount), rack, prefillTokensPerS));
+            }
+            dealtCount += group.count();
+        }
+        return racked;
+    }
+
+    static String formatRack(int index) {
+        return "rack-" + index;
     }
 
     private void linkSite(int site) {

@@ -15,6 +15,9 @@ import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
 import io.edgebid.lab.scenario.generator.GeneratorSettings.Faults;
+import io.edgebid.lab.scenario.WorkloadEvent.SlowDisk;
+import io.edgebid.lab.scenario.WorkloadEvent.SlowProcessor;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +29,9 @@ final class FaultGenerator {
     private static final int OUTAGE_MS = 7_000;
     private static final int FAULT_GAP_MS = 100;
     private static final int REGION_LEADER_COUNT = 15;
+    private static final int POWER_OUTAGE_MS = 20_000;
+    private static final int SITES_PER_FAILED_RACK = 14;
+    private static final int SITES_PER_FAILED_HOST = 20;
 
     private final GeneratorSettings settings;
     private final Random random;
@@ -43,6 +49,8 @@ final class FaultGenerator {
         FaultGenerator generator = new FaultGenerator(settings, random);
         if (settings.faults == Faults.REGION) {
             generator.addRegionFaults();
+        } else if (settings.faults == Faults.POWER) {
+            generator.addPowerFaults();
         } else if (settings.faults != Faults.NONE) {
             generator.addMachineFaults();
         }
@@ -89,6 +97,25 @@ final class FaultGenerator {
             events.add(new Partition(atMs, origin, hosts, /* oneWay= */ false));
             events.add(new Heal(atMs + OUTAGE_MS));
         }
+    }
+
+    /** All at one instant, each at another site if there are enough. */
+    private void addPowerFaults() {
+        double peakMs = atMs;
+        events.add(new SlowProcessor(0.0, drawSite(/* prefersOrigin= */ true), LEADER, 0.1, settings.burstMs));
+        events.add(new SlowDisk(0.0, drawSite(/* prefersOrigin= */ false), LEADER, 100, settings.burstMs));
+        addPowerLoss(peakMs, drawSite(/* prefersOrigin= */ true), LEADER, null);
+        for (int index = 0; index < Math.ceilDiv(settings.siteCount, SITES_PER_FAILED_RACK); index++) {
+            addPowerLoss(peakMs, drawSite(/* prefersOrigin= */ index % 3 == 0), null, CityGenerator.formatRack(0));
+        }
+        for (int index = 0; index < Math.ceilDiv(settings.siteCount, SITES_PER_FAILED_HOST); index++) {
+            addPowerLoss(peakMs, drawSite(/* prefersOrigin= */ false), ALL, null);
+        }
+    }
+
+    private void addPowerLoss(double startMs, String site, @Nullable MachineSelector machine, @Nullable String rack) {
+        events.add(new Kill(startMs, site, machine, rack));
+        events.add(new Restart(startMs + POWER_OUTAGE_MS, site, machine, rack, null));
     }
 
     private void addHostFaults() {

@@ -16,6 +16,21 @@ public final class GeneratorSettings {
     public int siteCount = 120;
     public int minMachineCount = 8;
     public int maxMachineCount = 40;
+    /** With more than the default, each slot and each task has less memory in proportion. */
+    public int slotsPerMachine = CityGenerator.DEFAULT_SLOTS_PER_MACHINE;
+    /** The most machines in a rack, of which a site has at least three; 0 for no racks. */
+    public int rackSize;
+    /** 0 if the restores on a machine do not compete. */
+    public double prefillTokensPerS;
+    /** Each site's bandwidth as a fraction of its uplink; 0 for no limit. */
+    public double bandwidthFraction;
+    /** The fraction of sites whose disks are SATA drives without a write cache. */
+    public double slowDiskFraction;
+    /** Multiplies the size of the cameras' large states; 0 for no states. */
+    public double stateScale;
+    /** Multiplies the length of the chats' contexts; 0 for no declared contexts. */
+    public double contextScale;
+
     public Topology topology = Topology.MESH;
     /** The city's area as a multiple of the default. More sites on the same area make it denser. */
     public double areaScale = 1;
@@ -50,6 +65,8 @@ public final class GeneratorSettings {
     public double districtCameraFraction;
 
     public int originCount = 20;
+    /** The k-th origin sends requests with a weight of 1 / k, instead of equally many. */
+    public boolean unevenOrigins;
     /** With several origins, sends all submissions to a tenth of them, which offload nothing. They stay full, so every request is negotiated. */
     public boolean splitOrigins;
 
@@ -127,7 +144,9 @@ public final class GeneratorSettings {
         /** Includes {@link #MACHINE}. */
         SITE,
         /** Fifteen leaders, a host site and three partitions, among the origins and their nearest hosts. */
-        REGION
+        REGION,
+        /** A leader, and racks and hosts in proportion to the city, lose power for 20 s. Two other leaders are slow. */
+        POWER
     }
 
     /** Sets the number of sites, and keeps the origins and requests per site. */
@@ -137,15 +156,28 @@ public final class GeneratorSettings {
         siteCount = count;
     }
 
+    int scaleMemoryMib(int memoryMib) {
+        return memoryMib * CityGenerator.DEFAULT_SLOTS_PER_MACHINE / slotsPerMachine;
+    }
+
     void checkValues() {
         boolean linksEveryPair = topology == Topology.NON_METRIC || topology == Topology.UNIFORM;
         checkRange("site count", siteCount, 2, linksEveryPair ? 1_500 : Directory.MAX_SITE_COUNT);
+        checkRange("slots per machine", slotsPerMachine, CityGenerator.DEFAULT_SLOTS_PER_MACHINE, 400);
+        checkRange("rack size", rackSize, 0, Site.MAX_MACHINE_COUNT);
+        checkDecimalRange("bandwidth fraction", bandwidthFraction, 0, 100);
+        checkDecimalRange("slow disk fraction", slowDiskFraction, 0, 1);
+        checkDecimalRange("state scale", stateScale, 0, 64);
+        checkDecimalRange("context scale", contextScale, 0, 64);
+        if (faults == Faults.POWER && rackSize == 0) {
+            throw new IllegalArgumentException("power faults need a rack size above 0");
+        }
         checkRange("origin count", originCount, 1, siteCount);
         checkRange(
                 "maximum machine count",
                 maxMachineCount,
                 1,
-                Math.min(Site.MAX_MACHINE_COUNT, MAX_CITY_SLOT_COUNT / CityGenerator.SLOTS_PER_MACHINE / siteCount));
+                Math.min(Site.MAX_MACHINE_COUNT, MAX_CITY_SLOT_COUNT / slotsPerMachine / siteCount));
         checkRange("minimum machine count", minMachineCount, 1, maxMachineCount);
         checkRange("model variant count", modelVariantCount, 1, 1_000);
         checkRange("request count", requestCount, 1, MAX_REQUEST_COUNT);

@@ -154,7 +154,11 @@ public final class ScenarioGenerator {
     private PlannedRequest drawRequest() {
         int submittingCount =
                 settings.splitOrigins && settings.originCount > 1 ? Math.ceilDiv(settings.originCount, 10) : 0;
-        int origin = submittingCount + random.nextInt(settings.originCount - submittingCount);
+        int candidateCount = settings.originCount - submittingCount;
+        int origin = submittingCount
+                + (settings.unevenOrigins
+                        ? TaskGenerator.drawZipfRank(random, candidateCount) - 1
+                        : random.nextInt(candidateCount));
         boolean isOffload = random.nextDouble() < settings.offloadFraction
                 && !movableTasks.get(origin).isEmpty();
         if (!isOffload && submittingCount > 0) {

@@ -21,10 +21,19 @@ public enum Shape {
     TIGHT_LIMITS,
     MANY_MODELS,
     WIDE,
-    DENSE;
+    DENSE,
+    METRO,
+    METRO_SMALL,
+    LARGE_STATES,
+    LONG_CHATS,
+    THIN_UPLINKS;
 
     public GeneratorSettings createSettings() {
-        GeneratorSettings settings = new GeneratorSettings();
+        GeneratorSettings settings = switch (this) {
+            case METRO_SMALL -> METRO.createSettings();
+            case LARGE_STATES, LONG_CHATS, THIN_UPLINKS -> METRO_SMALL.createSettings();
+            default -> new GeneratorSettings();
+        };
         switch (this) {
             case STADIUM -> {}
             case SMALL -> {
@@ -109,6 +118,31 @@ public enum Shape {
                 settings.requestCount = 30_000;
                 settings.areaScale = this == WIDE ? 10 : 1;
             }
+            case METRO -> {
+                settings.slotsPerMachine = 80;
+                settings.requestCount = 30_000;
+                settings.unevenOrigins = true;
+                settings.offloadFraction = 0.75;
+                settings.rackSize = 8;
+                settings.prefillTokensPerS = 16_000;
+                settings.bandwidthFraction = 0.25;
+                settings.slowDiskFraction = 0.5;
+                settings.stateScale = 1;
+                settings.contextScale = 1;
+            }
+            case METRO_SMALL -> {
+                settings.siteCount = 14;
+                settings.minMachineCount = 6;
+                settings.maxMachineCount = 12;
+                settings.areaScale = 0.5;
+                settings.originCount = 3;
+                settings.requestCount = 2_000;
+                settings.burstMs = 2_000;
+                settings.demandRatio = 0.5;
+            }
+            case LARGE_STATES -> settings.stateScale = 8;
+            case LONG_CHATS -> settings.contextScale = 8;
+            case THIN_UPLINKS -> settings.bandwidthFraction = 0.025;
         }
         return settings;
     }

@@ -37,7 +37,6 @@ final class TaskGenerator {
     private final Random random;
     private final Map<String, Double> districtLimitsMsByOrigin = new HashMap<>();
     private final List<TaskType> weightedTypes;
-    private final double variantWeightSum;
     private int taskCount;
 
     private record TaskType(int weight, TaskKind kind, String model, int slots, int memoryMib, int uplinkMbps) {}
@@ -47,12 +46,11 @@ final class TaskGenerator {
         this.city = city;
         this.links = city.createLinkModel();
         this.random = random;
-        variantWeightSum = IntStream.rangeClosed(1, settings.modelVariantCount)
-                .mapToDouble(rank -> 1.0 / rank)
-                .sum();
         weightedTypes = TASK_TYPES.stream()
                 .filter(type -> !settings.camerasOnly || type.kind() == TaskKind.CAMERA)
                 .filter(type -> settings.taskSizes != (type.slots() == 1 ? TaskSizes.LARGE : TaskSizes.SMALL))
+                .map(type -> new TaskType(type.weight(), type.kind(), type.model(), type.slots(),
+                        settings.scaleMemoryMib(type.memoryMib()), type.uplinkMbps()))
                 .flatMap(type -> Collections.nCopies(type.weight(), type).stream())
                 .toList();
     }
@@ -82,7 +80,7 @@ final class TaskGenerator {
                 null,
                 null,
                 null,
-                null);
+                null).withWork(new WorkGenerator(settings, random).drawWork(type.kind()));
     }
 
     /** Returns {@code task} as a timed submission, which may be a district camera. */
@@ -107,21 +105,24 @@ final class TaskGenerator {
                 null,
                 null,
                 null,
-                null);
+                null).withWork(task.getWork());
     }
 
     /** Draws one of the type's models by Zipf's law. */
     private String drawModel(TaskType type) {
-        if (settings.modelVariantCount == 1) {
-            return type.model();
-        }
+        return settings.modelVariantCount == 1
+                ? type.model()
+                : type.model() + "-" + drawZipfRank(random, settings.modelVariantCount);
+    }
+
+    /** Returns k, from 1 to {@code count}, with a weight of 1 / k. */
+    static int drawZipfRank(Random random, int count) {
+        double weightSum = IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum();
         int rank = 1;
-        for (double weight = random.nextDouble(variantWeightSum) - 1;
-                weight >= 0 && rank < settings.modelVariantCount;
-                weight -= 1.0 / rank) {
+        for (double weight = random.nextDouble(weightSum) - 1; weight >= 0 && rank < count; weight -= 1.0 / rank) {
             rank++;
         }
-        return type.model() + "-" + rank;
+        return rank;
     }
 
     private @Nullable Integer selectPriority(int priority) {

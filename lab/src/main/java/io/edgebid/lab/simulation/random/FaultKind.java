@@ -24,7 +24,10 @@ enum FaultKind {
     SITE_SPLIT(Scope.SITE),
     VOTER_PAIR_POWER_LOSS(Scope.SITE),
     SITE_POWER_LOSS(Scope.SITE),
-    SITE_PAUSE(Scope.SITE);
+    SITE_PAUSE(Scope.SITE),
+    SLOW_DISK(Scope.MACHINE),
+    SLOW_PROCESSOR(Scope.MACHINE),
+    RACK_POWER_LOSS(Scope.SITE);
 
     /** What may fail in a run. Each scope includes the earlier ones. */
     enum Scope {
@@ -43,6 +46,15 @@ enum FaultKind {
     }
 
     boolean isCrash() {
-        return this == KILL || this == POWER_LOSS || this == SITE_POWER_LOSS;
+        return this == KILL || this == POWER_LOSS || this == SITE_POWER_LOSS || this == RACK_POWER_LOSS;
+    }
+
+    boolean isSlowdown() {
+        return this == SLOW_DISK || this == SLOW_PROCESSOR;
+    }
+
+    /** Returns whether only a run with {@link RandomHardware} draws it. */
+    boolean needsHardware() {
+        return isSlowdown() || this == RACK_POWER_LOSS;
     }
 }

@@ -9,6 +9,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.disk.MemoryDisk;
+import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.record.RunRecord;
@@ -77,11 +78,18 @@ final class FaultSchedule implements SimulationListener {
         this.coverage = coverage;
         this.scope = drawElement(random, List.of(Scope.MACHINE, Scope.LINKS, Scope.SITE, Scope.SITE));
         List<FaultKind> permittedKinds = Stream.of(FaultKind.values())
-                .filter(kind -> kind.scope.compareTo(scope) <= 0)
+                .filter(kind -> kind.scope.compareTo(scope) <= 0 && !kind.needsHardware())
                 .toList();
         for (int remainingCount = random.nextInt(1, 7); remainingCount > 0; remainingCount--) {
             kinds.add(drawElement(random, permittedKinds));
         }
+    }
+
+    /** Adds each kind that {@link FaultKind#needsHardware} with a probability of a half. */
+    void addHardwareKinds() {
+        Stream.of(FaultKind.values())
+                .filter(kind -> kind.scope.compareTo(scope) <= 0 && kind.needsHardware() && random.nextBoolean())
+                .forEach(kinds::add);
     }
 
     PreparationFaults getPreparations() {
@@ -194,7 +202,7 @@ final class FaultSchedule implements SimulationListener {
         long durationNanos = Math.min(Timing.fromMillis(drawDurationMs()), endNanos - events.getNowNanos());
         Optional<QuorumMonitor> monitor = Optional.ofNullable(quorumMonitorsBySite.get(node.site()));
         monitor.ifPresent(QuorumMonitor::detectRecovery);
-        if (kind.scope != Scope.LINKS && kind != FaultKind.SHUTDOWN) {
+        if (kind.scope != Scope.LINKS && kind != FaultKind.SHUTDOWN && !kind.isSlowdown()) {
             addNodeFault(node, durationNanos);
         }
         injectFault(kind, city.getNode(node), durationNanos, insideTask);
@@ -255,6 +263,17 @@ final class FaultSchedule implements SimulationListener {
                     processes.stopNode(member, SimulatedNode::cutPower, durationNanos - earlyNanos);
                 }
             }
+            case RACK_POWER_LOSS -> {
+                Site declaration = city.getDirectory().getSite(site);
+                var rack = declaration.getFailureDomain(node.getId().index());
+                city.listNodes(site).stream()
+                        .filter(member -> declaration.getFailureDomain(member.getId().index()).equals(rack))
+                        .forEach(member -> processes.stopNode(member, SimulatedNode::cutPower, durationNanos));
+            }
+            case SLOW_DISK ->
+                processes.slowDownNode(node, new Slowdown(node.getId(), drawLogUniform(random, 10, 100), 1), durationNanos);
+            case SLOW_PROCESSOR ->
+                processes.slowDownNode(node, new Slowdown(node.getId(), 0, random.nextDouble(0.1, 0.9)), durationNanos);
             case SITE_PAUSE ->
                 city.listNodes(site)
                         .forEach(member -> processes.pauseNode(member, SimulatedNode::pause, durationNanos));

@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.random.Draws.drawElement;
 
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
+import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.SimulatedCity;
@@ -89,6 +90,12 @@ final class ProcessFaults {
                 node.resume();
             }
         });
+    }
+
+    /** The history has no event for it, since it excuses nothing. A later slowdown replaces it. */
+    void slowDownNode(SimulatedNode node, Slowdown slowdown, long durationNanos) {
+        node.setSlowdown(slowdown);
+        city.getEvents().schedule(durationNanos, () -> node.setSlowdown(Slowdown.createNone(node.getId())));
     }
 
     private void restartNode(SimulatedNode node) {

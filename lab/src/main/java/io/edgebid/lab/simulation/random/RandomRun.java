@@ -61,6 +61,9 @@ public record RandomRun(
     /** In the other seeds tasks report no periodic checkpoint, as in a benchmark. */
     private static final int CHECKPOINT_PERIOD = 2;
 
+    /** One of this many seeds has {@link RandomHardware}. It is odd, since its tasks declare their own states. */
+    private static final int HARDWARE_PERIOD = 8;
+
     /** In these seeds most sites list their devices. */
     private static final int DEVICE_PERIOD = 5;
 
@@ -96,7 +99,9 @@ public record RandomRun(
         SplittableRandom random = new SplittableRandom(seed);
         int durationMs = drawElement(random, List.of(3000, 8000, 15_000, 30_000));
         boolean hasDevices = seed % DEVICE_PERIOD == 0;
-        Scenario scenario = RandomScenario.generateScenario(random.split(), durationMs, hasDevices);
+        boolean hasHardware = Math.floorMod(seed, HARDWARE_PERIOD) == 5;
+        Scenario plainScenario = RandomScenario.generateScenario(random.split(), durationMs, hasDevices);
+        Scenario scenario = hasHardware ? new RandomHardware(random.split()).extendScenario(plainScenario) : plainScenario;
         SimulationSettings settings = drawSettings(random);
         SimulatedCity city = new SimulatedCity(scenario.city(), settings);
         if (trace != null) {
@@ -108,6 +113,9 @@ public record RandomRun(
         setMaxStopNanos(city, maxStopNanos);
         Coverage coverage = new Coverage(settings.snapshotInterval());
         FaultSchedule faults = new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
+        if (hasHardware) {
+            faults.addHardwareKinds();
+        }
         // From a generator of its own, so that the rest of a seed does not depend on it.
         CheckpointCheck checkpoints =
                 seed % CHECKPOINT_PERIOD == 0 ? new CheckpointCheck(city, new SplittableRandom(~seed), coverage) : null;

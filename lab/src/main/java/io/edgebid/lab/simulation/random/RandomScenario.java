@@ -72,13 +72,8 @@ final class RandomScenario {
 
     /** Returns {@code site} with new capacities, each of which may be higher or lower. */
     static CitySite redrawCapacity(RandomGenerator random, CitySite site, boolean hasDevices) {
-        return drawSite(
-                        random,
-                        site.id(),
-                        site.district(),
-                        site.machines().getFirst().count(),
-                        hasDevices)
-                .withPolicy(site.toPolicy());
+        CitySite resized = drawSite(random, site.id(), site.district(), site.listGroupsByMachine().size(), hasDevices);
+        return RandomHardware.copyHardware(site, resized).withPolicy(site.toPolicy());
     }
 
     private static CitySite drawSite(

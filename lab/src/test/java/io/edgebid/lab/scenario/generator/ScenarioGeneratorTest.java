@@ -104,6 +104,35 @@ class ScenarioGeneratorTest {
     }
 
     @Test
+    void givesMetroSitesHardwareAndTasksStates(@TempDir Path directory) {
+        GeneratorSettings metro = Shape.METRO_SMALL.createSettings();
+        metro.faults = GeneratorSettings.Faults.POWER;
+        metro.mixedMachines = true;
+        Scenario scenario = ScenarioGenerator.generateScenario(metro, 1);
+        scenario.write(directory, true);
+
+        assertThat(Scenario.read(directory)).isEqualTo(scenario);
+        assertThat(scenario.city().sites()).anyMatch(site -> site.disk() != null).allSatisfy(site -> {
+            int machineCount = site.listGroupsByMachine().size();
+            assertThat(machineCount).isBetween(6, 12);
+            assertThat(List.of("rack-0", "rack-1", "rack-2"))
+                    .allSatisfy(rack -> assertThat(site.listRackMachines(rack))
+                            .hasSizeBetween(machineCount / 3, Math.ceilDiv(machineCount, 3)));
+            assertThat(site.bandwidthMbps()).isEqualTo(site.uplinkMbps() / 4.0);
+        });
+        assertThat(scenario.listEvents())
+                .filteredOn(Submit.class::isInstance)
+                .map(Submit.class::cast)
+                .allMatch(task -> task.getStateBytes() > 0)
+                .anyMatch(task -> task.getStateBytes() > 1 << 20 && task.atMs() != null)
+                .anyMatch(task -> task.getContextTokens() > 8_000);
+        assertThat(scenario.timedEvents())
+                .hasAtLeastOneElementOfType(WorkloadEvent.SlowDisk.class)
+                .hasAtLeastOneElementOfType(WorkloadEvent.SlowProcessor.class)
+                .anyMatch(event -> event instanceof WorkloadEvent.Kill kill && kill.rack() != null);
+    }
+
+    @Test
     void ordersArrivals() {
         settings.offloadFraction = 0;
         settings.arrival = GeneratorSettings.Arrival.LOOSE_FIRST;
