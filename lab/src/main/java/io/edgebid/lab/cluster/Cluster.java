@@ -31,6 +31,7 @@ public final class Cluster implements FaultControl, AutoCloseable {
     /** Excludes nodes that were killed on purpose. */
     private final Map<NodeId, Process> processes = new ConcurrentHashMap<>();
 
+    private final ProcessThrottler throttler = new ProcessThrottler(processes::get);
     private boolean closed;
 
     /** With {@code newSessions}, the terminal's signals do not reach the nodes. */
@@ -68,6 +69,7 @@ public final class Cluster implements FaultControl, AutoCloseable {
     @Override
     public void applyLinkFaults(LinkFaults faults) {
         EmulationFiles.publishFaults(directory.getEmulationDirectory(), faults);
+        throttler.applyFaults(faults);
     }
 
     @Override
@@ -80,9 +82,16 @@ public final class Cluster implements FaultControl, AutoCloseable {
                     nodes.forEach(processes::remove);
                 }
                 NodeProcesses.killProcesses(handles);
+                throttler.resumeThrottling(nodes);
             }
-            case PAUSE -> signalNodes("STOP", nodes);
-            case RESUME -> signalNodes("CONT", nodes);
+            case PAUSE -> {
+                throttler.suspendThrottling(nodes);
+                signalNodes("STOP", nodes);
+            }
+            case RESUME -> {
+                throttler.resumeThrottling(nodes);
+                signalNodes("CONT", nodes);
+            }
             case RESTART_INTACT, RESTART_EMPTY, RESTART_STALE -> {
                 for (NodeId node : nodes) {
                     if (fault != ProcessFault.RESTART_INTACT) {
@@ -173,6 +182,7 @@ public final class Cluster implements FaultControl, AutoCloseable {
         }
         closed = true;
         try {
+            throttler.close();
             NodeProcesses.stopProcesses(listHandles(processes.keySet()));
             // Nodes that the user restarted with the command in the manifest.
             NodeProcesses.stopNodes(directory);

@@ -9,6 +9,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.install.NodeAddress;
 import io.edgebid.install.NodeFiles;
 import io.edgebid.lab.emulation.EmulationFiles;
+import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.SecretFiles;
@@ -56,6 +57,8 @@ final class ClusterGenerator {
                 .write(directory.getTokenFile());
 
         EmulationFiles.create(directory.getEmulationDirectory(), spec.city().toLinks());
+        EmulationFiles.writeHardware(
+                directory.getEmulationDirectory(), spec.city().sites().stream().map(CitySite::toHardware).toList());
         for (NodeId node : nodes) {
             writeNode(directory, node, nodes.size() == addresses.size());
         }

@@ -3,7 +3,10 @@ package io.edgebid.lab.plugin;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.lab.emulation.EmulationFiles;
-import io.edgebid.lab.emulation.LinkEmulator;
+import io.edgebid.lab.emulation.NodeEmulator;
+import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.executor.StateListener;
+import io.edgebid.node.platform.Network;
 import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.recorder.ClockReading;
 import io.edgebid.lab.recorder.RecordFiles;
@@ -45,16 +48,17 @@ public final class BenchmarkPlugin implements NodePlugin {
     private final EventLoop loop;
     private final UnixClock clock;
     private final @Nullable UsageSampler sampler;
+    private final @Nullable NodeEmulator emulator;
 
     /** Registered in META-INF/services. */
     public static final class Provider implements NodePlugin.Factory {
         @Override
-        public NodePlugin createPlugin(ResolvedConfig config, EventLoop loop) {
+        public NodePlugin createPlugin(ResolvedConfig config, EventLoop loop) throws IOException {
             return new BenchmarkPlugin(config, loop);
         }
     }
 
-    private BenchmarkPlugin(ResolvedConfig config, EventLoop loop) {
+    private BenchmarkPlugin(ResolvedConfig config, EventLoop loop) throws IOException {
         this.config = config;
         this.loop = loop;
         id = config.settings().id();
@@ -63,11 +67,31 @@ public final class BenchmarkPlugin implements NodePlugin {
         sampler = directory == null
                 ? null
                 : new UsageSampler(config.resolvePath(directory), id, loop, this::readUnixMicros);
+        NodeConfig.Emulation emulation = config.declared().emulation();
+        emulator = emulation == null
+                ? null
+                : new NodeEmulator(config, emulation, loop, () -> loop.nanoTime() + clock.offsetNanos());
     }
 
     @Override
     public Disk wrapDisk(Disk disk) {
-        return sampler == null ? disk : sampler.wrapDisk(disk);
+        Disk emulated = emulator == null ? disk : emulator.wrapDisk(disk);
+        return sampler == null ? emulated : sampler.wrapDisk(emulated);
+    }
+
+    @Override
+    public Network wrapNetwork(Network network) throws IOException {
+        return emulator == null ? network : emulator.wrapNetwork(network);
+    }
+
+    @Override
+    public void configureExecutor(SimulatedExecutor executor, NodeObserver observer) {
+        if (emulator != null) {
+            emulator.applyPrefillRates(executor);
+        }
+        if (observer instanceof StateListener listener) {
+            executor.setStateListener(listener);
+        }
     }
 
     @Override
@@ -80,13 +104,8 @@ public final class BenchmarkPlugin implements NodePlugin {
     }
 
     @Override
-    public LinkInterceptor createInterceptor() throws IOException {
-        NodeConfig.Emulation emulation = config.declared().emulation();
-        if (emulation == null) {
-            return LinkInterceptor.NONE;
-        }
-        EmulationFiles files = new EmulationFiles(config.resolvePath(emulation.directory()));
-        return new LinkEmulator(id, loop, files, emulation.sharedClock());
+    public LinkInterceptor createInterceptor() {
+        return emulator == null ? LinkInterceptor.NONE : emulator.createInterceptor();
     }
 
     @Override

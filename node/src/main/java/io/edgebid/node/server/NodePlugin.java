@@ -2,6 +2,8 @@ package io.edgebid.node.server;
 
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.node.config.ResolvedConfig;
+import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.platform.Network;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
@@ -22,7 +24,7 @@ import java.util.function.Supplier;
 public interface NodePlugin {
     /** The service that the laboratory provides. */
     interface Factory {
-        NodePlugin createPlugin(ResolvedConfig config, EventLoop loop);
+        NodePlugin createPlugin(ResolvedConfig config, EventLoop loop) throws IOException;
     }
 
     /**
@@ -58,6 +60,13 @@ public interface NodePlugin {
     default Disk wrapDisk(Disk disk) {
         return disk;
     }
+
+    default Network wrapNetwork(Network network) throws IOException {
+        return network;
+    }
+
+    /** {@code observer} is that of {@link #createObserver}. */
+    default void configureExecutor(SimulatedExecutor executor, NodeObserver observer) {}
 
     default NodeObserver createObserver() throws IOException {
         return new NodeObserver() {};

@@ -13,6 +13,7 @@ import io.edgebid.node.executor.ProcessExecutor;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.metrics.NodeMetrics;
+import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeService;
@@ -104,7 +105,7 @@ public final class NodeServer {
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
         Platform platform = new Platform(
                 loop,
-                transport,
+                plugin.wrapNetwork(transport),
                 plugin.wrapDisk(dataDirectory.openDisk()),
                 InstantSource.system(),
                 random,
@@ -119,7 +120,11 @@ public final class NodeServer {
                 dataDirectory,
                 executor instanceof ProcessExecutor processes ? processes : null,
                 reloaded -> loop.execute(() -> applyConfig(reloaded)));
-        node = new Node(settings, platform, executor, plugin.createObserver());
+        NodeObserver observer = plugin.createObserver();
+        if (executor instanceof SimulatedExecutor simulated) {
+            plugin.configureExecutor(simulated, observer);
+        }
+        node = new Node(settings, platform, executor, observer);
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
         bridge = new ServiceBridge(service, loop, apiLoop);
         ApiServer.Tls apiTls = new ApiServer.Tls(

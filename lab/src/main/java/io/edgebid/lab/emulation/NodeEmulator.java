@@ -6,6 +6,8 @@ import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.Network;
+import io.edgebid.node.config.NodeConfig;
+import io.edgebid.node.transport.LinkInterceptor;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -15,29 +17,37 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
 
-/** Applies its site's {@link SiteHardware}, and a slow disk, to one real node. */
-public final class HardwareEmulator implements EmulatedDisk.Environment {
+/** Applies the links, the {@link SiteHardware} and the current faults to one real node. */
+public final class NodeEmulator implements EmulatedDisk.Environment {
     private final ResolvedConfig config;
     private final NodeId id;
+    private final EventLoop loop;
+    private final boolean singleHost;
     private final EmulationFiles files;
     private final SiteHardware hardware;
     private final LongSupplier clock;
 
     /** {@code clock} gives Unix time in nanoseconds, on any thread. */
-    public HardwareEmulator(ResolvedConfig config, EmulationFiles files, LongSupplier clock) {
+    public NodeEmulator(ResolvedConfig config, NodeConfig.Emulation emulation, EventLoop loop, LongSupplier clock) throws IOException {
         this.config = config;
         this.id = config.settings().id();
-        this.files = files;
+        this.loop = loop;
+        this.singleHost = emulation.sharedClock();
+        this.files = new EmulationFiles(config.resolvePath(emulation.directory()));
         this.hardware = files.readHardware(id.site());
         this.clock = clock;
+    }
+
+    public LinkInterceptor createInterceptor() {
+        return new LinkEmulator(id, loop, files, singleHost);
     }
 
     public Disk wrapDisk(Disk disk) {
         return new EmulatedDisk(disk, hardware.disk(), this, new Random());
     }
 
-    /** With {@code singleHost}, the site's nodes share their queue in memory, and otherwise through its peer ports. */
-    public Network wrapNetwork(Network network, EventLoop loop, boolean singleHost) throws IOException {
+    /** On a single host the site's nodes share their queue in memory, and otherwise through its peer ports. */
+    public Network wrapNetwork(Network network) throws IOException {
         Double bandwidthMbps = hardware.bandwidthMbps();
         if (bandwidthMbps == null) {
             return network;
